@@ -24,6 +24,9 @@ A clearing of the site's data makes the first false. Ending the worker at each f
 - We expected a live worker, with its socket, to make Chromium drop a page in place of keeping it for Back. Chromium 156 kept 135 of 140, with a key typed just before each.
 - The seeded test took the fallback on a sound disk: a page left with a key pending, another tab's engine ended its session, and the page came back. Keeping the sessions of
   tabs that have gone would keep their books loaded, and make `leave` refuse. So such a page keeps its lock, and is loaded anew.
+- We believed that a transaction which is committed in the task that makes it cannot be open in a frozen tab. But Chromium stops a worker in the middle of a task. One seed, which froze
+  a tab within milliseconds of a key, blocked the database in 1 of 28 runs on crowded cores, until that tab woke. So the page now warns its worker, and spins for 100 ms. It cannot wait for an
+  answer, so a worker that gets no processor for that long can still block others. The tests' driver does wait. Ending the worker would be sure, but is EO2 and EO5.
 - A tab that is frozen while it downloads the engine finds that download stalled. It starts again after 30 s, and cannot lead until then.
 - About once in 140 times, Chromium never finished a Back that came within some milliseconds of leaving. The tests' driver then loads the page.
 

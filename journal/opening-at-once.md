@@ -1,5 +1,7 @@
 # Opening a book at once
 
+**Since 1.5 only the packed lines are left.** The preview and the kept reading lost keys, and [were taken out](opening-exactly.md).
+
 **The problem.** The full-size manuscript, with its 250,000 marks, showed its text after about 3 s, and had its first key on the disk after 5.
 Yjs opened an ordinary book in two thirds of our time, with half of the memory.
 

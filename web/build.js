@@ -92,16 +92,11 @@ const editor = await build({
   define: { WORKER_FILE: JSON.stringify(workerFile), ENGINE_FILE: JSON.stringify(engineFile) },
 });
 let page = readFileSync("editor/index.html", "utf8");
-function addToPage({ outputFiles }) {
-  for (const { path, contents } of outputFiles) {
-    const name = basename(path);
-    if (name.endsWith(".woff2")) files.set(name, contents);
-    else page = page.replace(`"${name}"`, `"${addByContent(name, contents)}"`);
-  }
+for (const { path, contents } of editor.outputFiles) {
+  const name = basename(path);
+  if (name.endsWith(".woff2")) files.set(name, contents);
+  else page = page.replace(`"${name}"`, `"${addByContent(name, contents)}"`);
 }
-addToPage(editor);
-const EDITOR_FILE = page.match(/"main-\w+\.js"/)[0];
-addToPage(await build({ ...inMemory, entryPoints: ["editor/start.ts"], define: { EDITOR_FILE } }));
 files.set("index.html", page).set("icon.svg", readFileSync("editor/icon.svg"));
 
 const version = [...files.values()].reduce((hash, data) => hash.update(data), createHash("sha256")).digest("hex");

@@ -21,7 +21,6 @@ import {
 import { useGuestName } from "./access/guest.js";
 import { engineFiles } from "./engine-files.js";
 import { useLibrary } from "./library.js";
-import { forgetPreviews, uncover } from "./preview/cover.js";
 import { ignoreRepeatedPresses } from "./repeats.js";
 import { Sidebar } from "./sidebar.js";
 import { findProvider, finishSignIn, renewerFor, SignInButton } from "./access/sign-in.js";
@@ -30,7 +29,7 @@ import { GatewayBanner } from "./sync/gateway.js";
 import { UnsentBanners, useUnsent } from "./sync/unsent.js";
 import { Workspace } from "./workspace.js";
 
-const laptopOptions = { ...engineFiles, url: serviceUrl, pinExpiryDays, markLimit, opensEarly: true };
+const laptopOptions = { ...engineFiles, url: serviceUrl, pinExpiryDays, markLimit };
 
 function App({ problem }: { problem?: string }) {
   const [hasProvider, setHasProvider] = useState<boolean>();
@@ -48,7 +47,6 @@ function App({ problem }: { problem?: string }) {
     return listen(window, "storage", (event: StorageEvent) => event.key === tokensKey && setRoute(renewed));
   }, []);
   if (account && navigator.locks) return <Desk key={account.subject} account={account} doc={doc} />;
-  uncover();
   if (hasProvider === undefined) return null;
   if (hasProvider && navigator.locks && !broken) return <SignInPage problem={problem} />;
   return (
@@ -92,12 +90,7 @@ function Desk({ account, doc }: { account: Account; doc?: string }) {
   const [listed, setListed] = useState(!doc);
   useEffect(() => {
     const stopGuarding = listen(window, "beforeunload", (event: Event) => stet.writing && event.preventDefault());
-    // If another tab has signed this one out, a preview may have been on its way to the disk just then.
-    return () =>
-      void stet
-        .close()
-        .finally(stopGuarding)
-        .then(() => forgetPreviews(account.subject));
+    return () => void stet.close().finally(stopGuarding);
   }, []);
   useMemo(() => stet.setToken(account.tokens), [account.tokens]); // before the manuscript that they are for is opened
   useEffect(() => {

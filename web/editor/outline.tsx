@@ -2,7 +2,7 @@
 
 import type { Editor } from "@tiptap/core";
 import { ArrowDown, ArrowUp, ListTree, Search } from "lucide";
-import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { shortcutLetter } from "../src/prosemirror/keys.js";
 import { moveChapter, placeNear, stepFrom } from "./content/chapters.js";
 import { panelCoversText, reveal } from "./reveal.js";
@@ -14,7 +14,8 @@ const chapterAt = (chapters: Chapter[], position: number) => chapters.findLast((
 
 export function Foot({ editor, onOutline, onFind }: { editor: Editor; onOutline(): void; onFind(): void }) {
   const isDrawn = useRefresh((refresh) => [onEditor(editor, refresh)], [editor], 400) > 0; // counting must not delay opening
-  useEffect(
+  // The editor takes keys as soon as it is drawn, and so must this.
+  useLayoutEffect(
     () =>
       listen(window, "keydown", (event: KeyboardEvent) => {
         const isFind = !event.altKey && !event.shiftKey && shortcutLetter(event) === "f";

@@ -21,9 +21,7 @@ const cacheName = `stet-editor-${VERSION}`;
  */
 async function install() {
   const page = await fetch("./");
-  const named = [...(await page.clone().text()).matchAll(/"((?:main|start)[\w-]*\.(?:js|css))"/g)].map(
-    ([, name]) => name,
-  );
+  const named = [...(await page.clone().text()).matchAll(/"(main[\w-]*\.(?:js|css))"/g)].map(([, name]) => name);
   if (!page.ok || named.length === 0 || !named.every((name) => FILES.includes(name)))
     throw new Error("the page is another release's");
   const cache = await caches.open(cacheName);

@@ -12,7 +12,7 @@ import { setupFor, Stet, type Options } from "./client.js";
 import { databasePrefix } from "./device.js";
 import { openImageStore } from "./images/indexeddb.js";
 import { Persistence } from "./persistence.js";
-import { beforeEngine, Tab } from "./tab.js";
+import { Tab } from "./tab.js";
 
 export * from "./client.js";
 export { laptopsOnDevice, type StoredLaptop } from "./device.js";
@@ -21,13 +21,7 @@ export interface BrowserOptions extends Options {
   /** Where the package's `worker.js` and `stet.wasm` are served, if your bundler does not find them by itself. */
   workerUrl?: string;
   wasmUrl?: string;
-  /**
-   * For an editor: keeps a second copy of each long manuscript, from which `open` resolves before the engine has loaded.
-   * `status.opening` is set meanwhile, and edits show at once, but resolve only when the engine has them on the disk.
-   *
-   * It is off because `open` then no longer proves that the laptop can start, and the copy takes up to 6 MB for a book.
-   * Set it where writers wait for books to open, as Stet's editor does. See journal/opening-at-once.md for the gain.
-   */
+  /** @deprecated It does nothing: a manuscript opens once the engine can store its edits. See journal/opening-exactly.md. */
   opensEarly?: boolean;
 }
 
@@ -41,8 +35,7 @@ export function connect(options: BrowserOptions): Stet {
     const worker = options.workerUrl
       ? new Worker(options.workerUrl, { type: "module" })
       : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
-    const tab = new Tab(setup, worker, listener);
-    if (options.opensEarly) tab.early = beforeEngine(setup, tab.id);
-    return Object.assign(tab, { persistence: new Persistence(() => listener.persisted()) });
+    const persistence = new Persistence(() => listener.persisted());
+    return Object.assign(new Tab(setup, worker, listener), { persistence });
   });
 }

@@ -43,7 +43,6 @@ export type Request =
   | { op: "saved"; session: string; call: number }
   // See ../internal/engine/queries.go.
   | { op: "query"; session: string; call: number; query: object }
-  | { op: "preview"; session: string; preview: { shown: Delta; drawing: string } }
   | { op: "heard"; session: string; notice: Notice }
   | { op: "dismiss"; session: string; changes: boolean; strays: number[] }
   | { op: "storage" | "copies" | "keepOffline" | "away"; call: number; name: string }
@@ -58,10 +57,6 @@ export type Request =
 interface Opening {
   /** The page can read packed.ts. */
   packed?: true;
-  /** It wants a reading kept (kept.ts), if the text is at least so long. */
-  keepFrom?: number;
-  /** It has opened from the kept reading that `page` names, and so does not send its text. */
-  early?: true;
 }
 
 /** What a page has done with an update. */
@@ -123,8 +118,6 @@ export type Reply =
   | { session: string; part: Delta }
   /** The same for a long one, which is not JSON on the way: see packed.ts. */
   | { session: string; lines: Line[] }
-  /** The engine needs the text of a page that has opened early. The page opens that session again. */
-  | { session: string; unknown: true }
   | { call: number; value?: unknown; error?: string }
   | { unsent: Summary[]; needsToken: boolean }
   /** A manuscript that no page has open has caught up with the service. */
@@ -140,7 +133,7 @@ export interface SessionStatus extends EngineStatus {
 }
 
 export interface EngineStatus {
-  /** Set while a manuscript that was opened early waits for the engine; see `opensEarly` in the options. */
+  /** @deprecated It is never set, since no manuscript opens before the engine. */
   opening?: boolean;
   /** Whether the service is reachable, and has accepted the token for this manuscript. */
   connected: boolean;

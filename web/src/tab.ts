@@ -1,13 +1,15 @@
 // A page's way to whichever engine is running, and its turn to run one. See tabs.ts.
 
-import type { EarlyOpening, Listener, Transport } from "./client.js";
-import { readKept } from "./kept.js";
+import type { Listener, Transport } from "./client.js";
 import type { Setup } from "./messages.js";
-import { channelName, earlyLock, readEngineId, tabsInSight, turnLock } from "./tabs.js";
+import { channelName, readEngineId, tabsInSight, turnLock } from "./tabs.js";
 import type { FromTab, FromWorker, ToTabs, ToWorker } from "./tabs.js";
 
 /** A page that was stopped may have missed the engine's last messages, or a change of engine. So it keeps asking. */
 const askEvery = 2000;
+
+/** Milliseconds between telling the worker of a freeze and letting that come. */
+const warning = 100;
 
 const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -28,20 +30,8 @@ async function isLed(database: string): Promise<boolean> {
   return held.some(({ name }) => name === turnLock(database));
 }
 
-/** Lets a tab read what is kept, if no engine is running. One that is answers as soon, and its text may be changing. */
-export function beforeEngine({ database, markLimit }: Setup, tab: string): EarlyOpening {
-  let end = () => {};
-  const ended = new Promise<void>((resolve) => (end = resolve));
-  // A browser takes these two in order. So an engine that is not running yet will find the lock held.
-  void navigator.locks.request(channelName(database, earlyLock(tab)), () => ended);
-  const isLate = isLed(database);
-  void isLate.then((late) => late && end());
-  return { end, read: async (name) => ((await isLate) ? undefined : readKept(database, name, tab, markLimit)) };
-}
-
 export class Tab implements Transport {
-  readonly id = crypto.randomUUID();
-  early?: EarlyOpening;
+  readonly #id = crypto.randomUUID();
   readonly #database: string;
   readonly #worker: Worker;
   readonly #listener: Listener;
@@ -73,15 +63,12 @@ export class Tab implements Transport {
       // A laptop that cannot start at all says so. But a tab that another has served may have edits to keep.
       if (!goesOn || !((await isLed(setup.database)) || this.#engine)) this.#fail(error);
     };
-    worker.postMessage({ ...setup, tab: this.id });
+    worker.postMessage({ ...setup, tab: this.#id });
 
     // A browser freezes a tab with its worker, and lets it keep its locks. It keeps a page for Back only if that has none.
     const { signal } = this.#closing;
-    const noteFreeze = ({ type }: Event) => {
-      this.#isFrozen = type === "freeze";
-      this.#reviewTurn();
-    };
-    for (const type of ["freeze", "resume"]) document.addEventListener(type, noteFreeze, { signal });
+    document.addEventListener("freeze", () => this.#setFrozen(true), { signal });
+    document.addEventListener("resume", () => this.#setFrozen(false), { signal });
     addEventListener("pagehide", () => this.#hide(), { signal });
     addEventListener("pageshow", () => this.#joined ?? this.#comeBack(), { signal });
     this.#join();
@@ -94,7 +81,6 @@ export class Tab implements Transport {
 
   async close() {
     this.#closing.abort();
-    this.early?.end();
     this.#worker.terminate();
     this.#leave();
     this.#lock?.abort();
@@ -107,8 +93,19 @@ export class Tab implements Transport {
     this.#listener.fail(error);
   }
 
+  /**
+   * Chromium stops the worker wherever it is, even within a transaction, as soon as the page has handled `freeze`. So the
+   * page warns it, and gives it a moment. Nothing can tell the page in time that it has heard.
+   */
+  #setFrozen(isFrozen: boolean) {
+    this.#isFrozen = isFrozen;
+    if (this.#canLead) this.#worker.postMessage({ isFrozen } satisfies ToWorker);
+    if (isFrozen && this.#turn) for (const end = performance.now() + warning; performance.now() < end;);
+    this.#reviewTurn();
+  }
+
   #post(what: Pick<FromTab, "message" | "isLeaving"> = {}) {
-    this.#joined?.toEngine.postMessage({ tab: this.id, engine: this.#engine, ...what } satisfies FromTab);
+    this.#joined?.toEngine.postMessage({ tab: this.#id, engine: this.#engine, ...what } satisfies FromTab);
   }
 
   #join() {
@@ -123,9 +120,9 @@ export class Tab implements Transport {
     // The engine learns from this lock when the tab has gone, so it must not hear of the tab before the lock is held.
     // A frozen engine that was watching it may have it still.
     this.#lock = new AbortController();
-    hold(channelName(this.#database, this.id), this.#lock.signal, { steal: true }, () => {
+    hold(channelName(this.#database, this.#id), this.#lock.signal, { steal: true }, () => {
       if (leaving.signal.aborted) return;
-      open("tabs").onmessage = open(this.id).onmessage = ({ data }: MessageEvent<ToTabs>) => this.#hear(data);
+      open("tabs").onmessage = open(this.#id).onmessage = ({ data }: MessageEvent<ToTabs>) => this.#hear(data);
       const asking = setInterval(() => this.#post(), askEvery);
       atEnd(() => clearInterval(asking));
       joined.hasLock = true;
@@ -147,7 +144,6 @@ export class Tab implements Transport {
     this.#post({ isLeaving: true });
     this.#joined?.leaving.abort();
     this.#joined = this.#unsent = undefined;
-    this.early?.end();
     this.#reviewTurn();
   }
 
@@ -196,7 +192,7 @@ export class Tab implements Transport {
     for (const name of ["engine queue", "engine"]) hold(channelName(this.#database, name), signal, { steal: true });
     for (let patience = 1000; !signal.aborted; await sleep(askEvery)) {
       const { tab } = readEngineId(this.#engine);
-      if (tab && tab !== this.id && !(await tabsInSight(this.#database)).tabs.includes(tab)) {
+      if (tab && tab !== this.#id && !(await tabsInSight(this.#database)).includes(tab)) {
         const heard = this.#heard;
         this.#post();
         await sleep(patience);

@@ -5,9 +5,6 @@
 /** `to` is "engine", "tabs" or one tab's id. A tab's lock has the name of its channel. */
 export const channelName = (database: string, to: string) => `stet ${database} ${to}`;
 
-/** A `to` for the lock of a tab that may have opened manuscripts early. An engine that finds it held keeps sessions for those. */
-export const earlyLock = (tab: string) => `${tab} early`;
-
 /**
  * The version of the database. Raise it in a release whose pages cannot use the engine of the one before, as when the service
  * refuses that. A new tab then takes the engine from any old ones, and they ask to be reloaded.
@@ -33,13 +30,12 @@ export function readEngineId(id = ""): { term: number; tab: string } {
  * The tabs whose locks are in sight. Every tab holds one, even while it is frozen. But once a site's data has been cleared,
  * Chromium gives new pages a new set of locks, so they and the older ones are out of each other's sight.
  */
-export async function tabsInSight(database: string): Promise<{ tabs: string[]; earlyTabs: string[] }> {
+export async function tabsInSight(database: string): Promise<string[]> {
   const [{ held = [] }, prefix] = [await navigator.locks.query(), channelName(database, "")];
   const ids = held.flatMap(({ name, mode }) =>
     mode === "exclusive" && name?.startsWith(prefix) ? name.slice(prefix.length) : [],
   );
-  const tabs = ids.filter((id) => /^[\da-f-]{36}$/.test(id));
-  return { tabs, earlyTabs: tabs.filter((tab) => ids.includes(earlyLock(tab))) };
+  return ids.filter((id) => /^[\da-f-]{36}$/.test(id));
 }
 
 /** Without a message, it asks which engine is running. */
@@ -60,10 +56,12 @@ export interface ToTabs {
   count?: number;
 }
 
-/** After the Setup: it is this tab's turn. Its worker starts an engine, unless it has one of this term or a later. */
-export interface ToWorker {
-  newestTerm: number;
-}
+/** What follows the Setup. */
+export type ToWorker =
+  /** It is this tab's turn. Its worker starts an engine, unless it has one of this term or a later. */
+  | { newestTerm: number }
+  /** While this is set, the worker begins no transaction. It answers that it is able to lead. */
+  | { isFrozen: boolean };
 
 /** Without an error, it says that the worker is able to lead. */
 export interface FromWorker {

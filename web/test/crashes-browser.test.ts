@@ -1,25 +1,22 @@
 // IndexedDB whose writes fail at random, in a Chromium that is killed at random.
 
-import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { pause, Promises, roundsPerDisk } from "./crashes.js";
-import { eventually, Laptop, Network, seeded, Server, sleep } from "./harness.js";
-import { storedSessions } from "./page.js";
+import { Laptop, Network, seeded, Server, sleep } from "./harness.js";
 import { seeds } from "./random.js";
 import { startSite } from "./site.js";
 
 const site = await startSite();
 
 /** Starts a writer, and resolves once she has checked her disk. */
-async function startWriter(laptop: Laptop, promises: Promises, opensEarly = promises.least > 0): Promise<Page> {
+async function startWriter(laptop: Laptop, promises: Promises): Promise<Page> {
   const page = await laptop.newPage();
   await page.goto(site);
   const script = promises.script({
     url: laptop.network.url,
     token: "",
     database: "laptop",
-    opensEarly,
   });
   await new Promise<void>((resolve, reject) => {
     page.on("console", (message) => {
@@ -71,13 +68,12 @@ for (const seed of seeds(1))
   });
 
 for (const seed of seeds(1))
-  test(`nothing is lost or doubled by kills while a long text opens early, seed ${seed}`, async (t) => {
+  test(`nothing is lost or doubled by kills while a long text opens, seed ${seed}`, async (t) => {
     const [below, promises] = [seeded(seed), new Promises(50_000)];
     const laptop = new Laptop(await Network.to(new Server()), "");
     t.after(() => laptop.kill());
-    const first = await startWriter(await laptop.boot(), promises);
-    await eventually(async () => assert.equal((await storedSessions(first, "laptop")).match(/"Reading":/g)?.length, 2));
-    // She types from the moment that the text shows. The engine loads, takes her keys and writes them within about a second.
+    await startWriter(await laptop.boot(), promises);
+    // She types from the moment that the text shows.
     for (let round = 0; round < roundsPerDisk; round++) {
       await laptop.kill();
       const page = await startWriter(await laptop.boot(), promises);
@@ -86,7 +82,5 @@ for (const seed of seeds(1))
     }
     await laptop.kill();
     await startWriter(await laptop.boot(), promises);
-    await laptop.kill();
-    await startWriter(await laptop.boot(), promises, false); // so the log is judged too, and not only the kept reading
     t.diagnostic(JSON.stringify(promises.counts));
   });

@@ -7,7 +7,7 @@ import assert from "node:assert/strict";
 export class Promises {
   readonly lengths: Record<string, number> = { one: 0, two: 0 };
   readonly images: string[] = [];
-  readonly counts = { acknowledged: 0, claimed: 0, refused: 0, image: 0, early: 0 };
+  readonly counts = { acknowledged: 0, claimed: 0, refused: 0, image: 0 };
 
   /** Her texts start with so many characters. */
   constructor(readonly least = 0) {}
@@ -20,7 +20,6 @@ export class Promises {
       const letters = (from, to) => Array.from({ length: to - from }, (_, i) => (((from + i) ** 2 % 9973) % 36).toString(36)).join("");
       const stet = connect(${JSON.stringify(options)});
       const docs = await Promise.all(["one", "two"].map((name) => stet.open(name)));
-      if (docs[0].status.opening) say("early");
       for (const doc of docs) if (doc.length < ${this.least}) await doc.insert(doc.length, letters(doc.length, ${this.least}));
       const found = docs.map((doc) => [doc.name, doc.text() === letters(0, doc.length) ? doc.length : -1]);
       const lacking = [];
@@ -54,7 +53,7 @@ export class Promises {
     }
     this.counts[what]++;
     if (what === "image") this.images.push(first);
-    else if (what !== "refused" && what !== "early") this.lengths[first] = Math.max(this.lengths[first], second);
+    else if (what !== "refused") this.lengths[first] = Math.max(this.lengths[first], second);
     return false;
   }
 }

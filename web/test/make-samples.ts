@@ -1,7 +1,6 @@
 // Run by `make samples`. It plays one story under Node and in the editor, and keeps in a directory what the server and
 // the two laptops have stored, and the package itself. The story is that of internal/e2e/samples_make_test.go.
 
-import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { cpSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { basename, join } from "node:path";
@@ -10,8 +9,8 @@ import { buildSync } from "esbuild";
 import type { Delta } from "../src/delta.js";
 import type * as Package from "../src/node.js";
 import { suggest } from "../src/suggestions/index.js";
-import { eventually, Laptop, Network, newDir, Server } from "./harness.js";
-import { acknowledged, storedSessions } from "./page.js";
+import { Laptop, Network, newDir, Server } from "./harness.js";
+import { acknowledged } from "./page.js";
 import { clientFiles, longRest, type Expected } from "./samples.js";
 
 const out = process.argv[2];
@@ -104,7 +103,7 @@ await page.evaluate((src) => doc.image(src).then(() => {}), savedImage.op.attrib
 await page.evaluate(() => doc.keepOffline()); // or her pin would expire in 30 days, as she has only looked so far
 await page.waitForFunction(() => !doc.status.pinExpires);
 
-// A long book has a kept reading, with a patch for her unsent words. upgrade-kept.test.ts opens it.
+// A long book has unsent words too. upgrade-kept.test.ts opens it.
 const long = await bob.open("long");
 await long.saved();
 await long.insert(0, `\nThe ferry left.${longRest}`);
@@ -112,13 +111,10 @@ await long.saved();
 const longPage = await ann.open("long");
 await longPage.evaluate(() => doc.saved().then(() => doc.keepOffline()));
 await longPage.waitForFunction(() => !doc.status.pinExpires);
-const sessions = () => storedSessions(longPage, `stet:${new URL(ann.network.url).host}:Ann`);
-await eventually(async () => assert.equal((await sessions()).match(/"Reading":/g)?.length, 2)); // its comments have one too
 
 ann.network.online = false;
 await longPage.evaluate(() => doc.edit([{ retain: 15 }, { insert: " at noon", attributes: { bold: true } }]));
 await acknowledged(longPage);
-assert.match(await sessions(), /"Patches":1/);
 await page.evaluate(`(${editOffline})(doc, ${JSON.stringify(unsentImage)})`);
 await acknowledged(page);
 const storage = await ann.context.storageState({ indexedDB: true });

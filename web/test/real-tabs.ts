@@ -128,7 +128,7 @@ export class RealTab {
       const hasEngine = Promise.withResolvers(); // a download that is under way stalls in a freeze, and spoils Back
       globalThis.Worker = class extends Worker {
         constructor(...args) {
-          super(...args).addEventListener("message", hasEngine.resolve);
+          (globalThis.worker = super(...args)).addEventListener("message", hasEngine.resolve);
         }
       };
       globalThis.stet = connect(${JSON.stringify(options)});
@@ -153,7 +153,12 @@ export class RealTab {
     await eventually(() => assert.ok(this.acknowledged.has(word), `"${word}" is not acknowledged`));
   }
 
+  /** On a busy machine the moment that a page gives its worker may be too short. So this warns that first, and waits. */
   async freeze() {
+    await this.run(`new Promise((heard) => {
+      worker.addEventListener("message", () => heard());
+      worker.postMessage({ isFrozen: true });
+    })`);
     await this.send("Page.setWebLifecycleState", { state: "frozen" });
     await eventually(() => assert.equal(this.state, "frozen"));
   }

@@ -23,7 +23,7 @@ export interface Expected {
  */
 type Storage = Awaited<ReturnType<BrowserContext["storageState"]>>;
 
-/** What follows the first line of the manuscript "long". With it, the editor keeps a reading. */
+/** What follows the first line of the manuscript "long". */
 export const longRest = `\n${"Let it stand. ".repeat(20)}`.repeat(200);
 
 /** Gives a browser what a release's editor has stored. The databases are named after the server's address. */

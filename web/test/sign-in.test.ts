@@ -5,7 +5,7 @@ import { after, before, test } from "node:test";
 import type { Page } from "playwright-core";
 import { hasExpired } from "../src/token.js";
 import { eventually, GoLaptop, Laptop, Server } from "./harness.js";
-import { acknowledged, agree, comment, select, shows, storedSessions, textOf } from "./page.js";
+import { acknowledged, agree, comment, select, shows, textOf } from "./page.js";
 import { IdentityProvider, startBackend } from "./provider.js";
 
 const levels = { "oidc:ann": { novel: "write", memoir: "write", guide: "read" } };
@@ -141,9 +141,6 @@ test("the backend makes her a reader, and keeps her out of the rest", async () =
 });
 
 test("she signs out", async () => {
-  const stored = () => storedSessions(page, `stet:${new URL(laptop.network.url).host}:oidc%3Aann`);
-  await page.evaluate(() => doc.keepPreview(3, "a preview"));
-  await eventually(async () => assert.match(await stored(), /a preview/));
   await page.getByRole("button", { name: "Share" }).click();
   await page.getByRole("button", { name: "Copy link" }).click();
   await shows(page, "h3:has-text('Copied')", /Copied in this browser/i);
@@ -152,7 +149,6 @@ test("she signs out", async () => {
   await page.getByRole("button", { name: "Yes, sign me out" }).click();
   await shows(page, "h1", /Welcome/);
   assert.doesNotMatch(await page.evaluate(() => JSON.stringify(localStorage)), /refresh_token|eyJ[\w-]+\.eyJ/);
-  assert.doesNotMatch(await stored(), /a preview/);
 });
 
 test("edits that are unsent when she signs out arrive once she has signed in again", async () => {

@@ -77,6 +77,26 @@ test("an engine that has heard nothing of its successor stores nothing", async (
   assert.deepEqual(await first.evaluate(() => doc.copies()), []);
 });
 
+test("an engine begins no transaction between a freeze and the waking", async () => {
+  const [page] = await begin("warned", "text\n", ann);
+  const [worker] = page.workers();
+  await worker.evaluate(
+    `addEventListener("message", ({ data }) => (globalThis.isFrozen = data.isFrozen ?? globalThis.isFrozen))`,
+  );
+  await page.evaluate(() => document.dispatchEvent(new Event("freeze")));
+  await eventually(async () => assert.ok(await worker.evaluate("globalThis.isFrozen")));
+  await worker.evaluate(`{
+    const { transaction } = IDBDatabase.prototype;
+    globalThis.begun = 0;
+    IDBDatabase.prototype.transaction = function (...args) { return begun++, transaction.apply(this, args); };
+  }`);
+  await page.evaluate(() => void doc.insert(0, "more "));
+  await eventually(async () => assert.ok(await page.evaluate(() => doc.status.unwritten)));
+  assert.equal(await worker.evaluate("begun"), 0);
+  await page.evaluate(() => document.dispatchEvent(new Event("resume")));
+  assert.deepEqual((await agree(go, page)).Delta, [{ insert: "more text\n" }]);
+});
+
 test("saved() waits for the passage at the caret, if an update has left that out", async () => {
   const [first] = await begin("spared", "One. Two. Three.\n", ann);
   const second = await ann.open("spared");

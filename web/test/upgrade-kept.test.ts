@@ -1,10 +1,11 @@
-// A browser's kept reading, as each release since 1.4 has left it in testdata/releases.
+// A browser's long book, as each release since 1.4 has left it in testdata/releases.
 
 import assert from "node:assert/strict";
 import { cpSync, existsSync, readdirSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { eventually, Laptop, newDir, Server } from "./harness.js";
+import { storedSessions } from "./page.js";
 import { longRest, restoreBrowser } from "./samples.js";
 
 const releases = join(import.meta.dirname, "../../testdata/releases");
@@ -15,7 +16,7 @@ const reading = (start: string) => [
 ];
 
 for (const release of readdirSync(releases).filter((name) => existsSync(join(releases, name, "go/past.zip"))))
-  test(`the editor opens early from a kept reading of ${release}, and its edits are merged`, async (t) => {
+  test(`the editor opens a long book of ${release} with its unsent words, and keeps no second copy`, async (t) => {
     const [dir, data] = [join(releases, release, "web"), newDir()];
     cpSync(join(dir, "server"), data, { recursive: true });
     const server = await new Server(data).start();
@@ -23,20 +24,12 @@ for (const release of readdirSync(releases).filter((name) => existsSync(join(rel
     t.after(() => Promise.all([ann.kill(), server.kill()]));
     await restoreBrowser(ann, dir);
 
-    const page = await ann.newPage();
-    await page.addInitScript(`{
-      const { postMessage } = Worker.prototype;
-      Worker.prototype.postMessage = function (setup) { Worker.prototype.postMessage = postMessage; globalThis.startEngine = () => postMessage.call(this, setup); };
-    }`);
-    await page.goto(ann.link("long"));
-    await page.waitForSelector(".ProseMirror");
-    assert.deepEqual(await page.evaluate(() => [doc.status.opening, doc.delta()]), [true, reading("\nThe ferry left")]);
-
-    await page.evaluate(() => void doc.insert(1, "So: "));
-    await page.evaluate("startEngine()");
+    const page = await ann.open("long");
+    await page.evaluate(() => doc.insert(1, "So: "));
     const merged = reading("\nSo: The last ferry left");
     await eventually(async () =>
       assert.deepEqual(await page.evaluate(() => [doc.status.state, doc.delta()]), ["saved", merged]),
     );
     assert.deepEqual([await page.evaluate(() => doc.copies()), ann.errors], [[], []]);
+    assert.doesNotMatch(await storedSessions(page, `stet:${new URL(ann.network.url).host}:Ann`), /Let it stand/);
   });

@@ -41,10 +41,6 @@ func (h host) Remove(name string, copies bool, checkpoint []byte) {
 
 func (h host) Describe(name string, summary []byte) { h.Call("describe", name, string(summary)) }
 
-func (h host) Keep(name, kind string, part int, data []byte) {
-	h.Call("keep", name, kind, part, toJS(data))
-}
-
 func (h host) KeepLeaveRecords(notes []byte) {
 	h.Call("keepLeaveRecords", base64.StdEncoding.EncodeToString(notes))
 }

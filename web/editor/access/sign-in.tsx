@@ -7,7 +7,6 @@ import { fetchApi } from "../../src/api.js";
 import { storageKeyFor } from "../../src/signatures.js";
 import { hasExpired, payloadOf, readToken } from "../../src/token.js";
 import { accounts, forgetTokens, linkTo, replaceProviderToken, serviceUrl, type Account } from "./account.js";
-import { forgetPreviews } from "../preview/cover.js";
 import { listen, Tool } from "../ui.js";
 
 /** The answer of GET /v1/sign-in. */
@@ -170,7 +169,6 @@ export function SignOut({ account }: { account: Account }) {
     for (const key of Object.keys(localStorage)) if (key.startsWith(sessionPrefix)) localStorage.removeItem(key);
     localStorage.removeItem(storageKeyFor(serviceUrl, account.subject));
     forgetTokens(account.subject);
-    await forgetPreviews(account.subject);
     if (users && known?.end_session_endpoint) await users.signoutRedirect({ id_token_hint });
     else location.assign(serviceUrl);
   };

@@ -66,7 +66,6 @@ function describe({ doc, notes, elsewhere }: Work): [state: string, icon: IconNo
   )
     return ["writing", Laptop, "Saving…", "Writing to this laptop’s disk."];
   if (error) return ["error", TriangleAlert, `Not syncing${queue}`, error];
-  if (doc.status.opening) return ["syncing", RefreshCw, "Opening…", "This is the text that this laptop has."];
   if (!connected)
     return ["offline", CloudOff, `Offline${queue}`, `${safe}, and will be sent when the server can be reached.`];
   if (!caughtUp || !elsewhere)

@@ -56,10 +56,9 @@ func (m *manuscript) hasPage() bool {
 	return slices.ContainsFunc(m.attached, func(s *session) bool { return !s.dormant })
 }
 
-// watch has the text report its changes, for as long as a session, the report or the kept reading needs them.
+// watch has the text report its changes, for as long as a session or the report needs them.
 func (m *manuscript) watch() {
-	m.preview.inDoubt = true
-	if len(m.attached) > 0 || m.unseen || m.kept.id != "" {
+	if len(m.attached) > 0 || m.unseen {
 		m.laptop.Doc().Watch(func(patch delta.Delta) { m.changes = append(m.changes, patch) })
 	} else {
 		m.laptop.Doc().Watch(nil)

@@ -74,7 +74,6 @@ func isTooDeep(a delta.Attribute) bool { return text.CheckDepth(a.Value) != nil 
 
 // failSessions ends the sessions of all pages that have the manuscript open. It goes on syncing.
 func (m *manuscript) failSessions(why error) {
-	m.dropKept() // what shows may change with no patch
 	for _, s := range slices.Clone(m.attached) {
 		s.fail(why)
 	}

@@ -23,7 +23,6 @@ type Host interface {
 	Checkpoint(name string, number uint64, sessions []byte) // in one commit with the writes just before it; answered by Checkpointed
 	Copy(name string, doc []byte)                           // to be kept aside, likewise
 	Describe(name string, summary []byte)                   // to be stored for the next engine's Config, likewise
-	Keep(name, kind string, part int, data []byte)          // of a preview or a reading, likewise; part 0 replaces all, and Remove or no data erases them
 	Remove(name string, copies bool, checkpoint []byte)     // with its copies or not, leaving any checkpoint; answered by Removed
 	KeepLeaveRecords(notes []byte)                          // for the next engine's Config
 	Dial()
@@ -37,7 +36,6 @@ type Config struct {
 	Token, Name, URL string
 	Tab              string     // in a browser, the one that runs this engine
 	Awaited          []string   // the tabs that are open now, and may have had sessions with the engine before
-	Early            []string   // those of them that may have opened from kept readings
 	Types            text.Types // those that do not behave as an undeclared type would
 	MarkLimit        int        // on the marks that pages are shown on one character; 0 for none
 	PinExpiryDays    float64    // for manuscripts that are only looked at; 0 for never
@@ -95,14 +93,11 @@ type request struct {
 	Shown, Base  *delta.Delta
 	UnsentOn     string // see status
 	Discard      bool
-	Early        bool // it has opened from the kept reading that Page names, and so does not send its text
-	KeepFrom     *int // the length from which it wants a reading kept
 	Packed       bool // the page can read what pack makes
 	Types        text.Types
 	Selection    [2]int
 	State        json.RawMessage `json:",omitzero"`
 	Tree         treeCall        `json:",omitzero"`
-	Preview      previewRequest  `json:",omitzero"`
 	Changes      bool
 	Strays       []int
 	Notice       notice

@@ -56,8 +56,6 @@ type manuscript struct {
 	views       *view.Text    // nil while there is no session
 	changes     []delta.Delta // that no session has been given yet
 	unheard     []notice      // for the next page that opens it; they are stored with the sessions
-	preview     preview
-	kept        keptReading
 	presence
 	absence
 	checkpoints
@@ -246,6 +244,5 @@ func (m *manuscript) advance() {
 		m.exchangePresence()
 		m.estimateMemory()
 		m.afterCatchingUp()
-		m.keepIfDue()
 	}
 }

@@ -75,12 +75,11 @@ func (h *stalledHost) Post(_ string, message []byte) {
 
 func (h *stalledHost) Remove(name string, _ bool, _ []byte) { h.later(func() { h.Removed(name, "") }) }
 
-func (*stalledHost) Copy(string, []byte)              {}
-func (*stalledHost) Describe(string, []byte)          {}
-func (*stalledHost) KeepLeaveRecords([]byte)          {}
-func (*stalledHost) Keep(string, string, int, []byte) {}
-func (*stalledHost) Abandon()                         {}
-func (*stalledHost) Hangup()                          {}
+func (*stalledHost) Copy(string, []byte)     {}
+func (*stalledHost) Describe(string, []byte) {}
+func (*stalledHost) KeepLeaveRecords([]byte) {}
+func (*stalledHost) Abandon()                {}
+func (*stalledHost) Hangup()                 {}
 
 func (h *stalledHost) run(d time.Duration) {
 	for end := h.now + d; h.now < end; h.now += 500 * time.Millisecond {

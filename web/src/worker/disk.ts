@@ -19,8 +19,6 @@ export interface Write {
   sessions?: string;
   /** In place of data: a Summary, as JSON. It replaces the last. */
   summary?: string;
-  /** In place of data: see ../kept.ts. Part 0 replaces all of its kind, and no bytes or a removal erase those. Only a browser has any. */
-  kept?: { kind: string; part: number; data: Uint8Array };
 }
 
 export interface Disk {

@@ -1,5 +1,4 @@
 import { openDB, type DBSchema, type IDBPDatabase, type IDBPObjectStore } from "idb";
-import { keysUnder } from "../kept.js";
 import { generation } from "../tabs.js";
 import type { Disk } from "./disk.js";
 
@@ -7,8 +6,7 @@ import type { Disk } from "./disk.js";
 interface Schema extends DBSchema {
   writes: { key: [string, number]; value: Uint8Array };
   copies: { key: [string, number]; value: string };
-  /** A name, a kind and a part are the key of what is kept for pages, which read it themselves: see ../kept.ts. */
-  sessions: { key: string | [string, string, number]; value: string | Uint8Array };
+  sessions: { key: string; value: string };
   /** Pages read these too: see ../device.ts. */
   summaries: { key: string; value: string };
   /**
@@ -39,22 +37,28 @@ function mayAbort<T extends { done: Promise<void> }>(tx: T): T {
  * Takes the database for a new engine, whose term is later than the one given. `ending` is aborted once a later engine is found
  * to have it, and nothing is stored from then on.
  *
- * Each transaction makes all of its requests at once, and is committed without a wait for their answers. Otherwise a tab that
- * was frozen in between would hold up the next engine.
+ * A transaction that is open in a frozen tab holds up the next engine. So each waits for `awake`, makes all of its requests
+ * at once, and is committed without a wait for their answers.
  */
 export async function openIndexedDB(
   database: string,
   newestTerm: number,
   ending: AbortController,
+  awake: () => Promise<void>,
 ): Promise<Disk & { term: number }> {
   /** Set once a commit has failed, or the browser has closed the connection, as it does when a site's data is cleared. */
   let unchecked = false;
   let closed = () => {};
   async function open(): Promise<IDBPDatabase<Schema>> {
+    await awake();
     const opened = await openDB<Schema>(database, generation, {
       upgrade(db, _from, _to, tx) {
         mayAbort(tx);
         for (const store of stores) if (!db.objectStoreNames.contains(store)) db.createObjectStore(store);
+        // Release 1.4 kept copies of long texts here, under arrays, which come after all other keys.
+        tx.objectStore("sessions")
+          .delete(IDBKeyRange.lowerBound([]))
+          .catch(() => {});
         const fence = tx.objectStore("engine");
         if (!fence.indexNames.contains("sole")) fence.createIndex("sole", "sole", { unique: true });
       },
@@ -72,14 +76,19 @@ export async function openIndexedDB(
   }
   let db = await open();
   ending.signal.addEventListener("abort", () => db.close());
-  function reading<Name extends (typeof stores)[number]>(store: Name) {
-    const tx = mayAbort(db.transaction(store));
-    queueMicrotask(() => tx.commit());
-    return tx.store;
+  async function reading<Name extends (typeof stores)[number], T>(
+    name: Name,
+    ask: (store: IDBPObjectStore<Schema, [Name], Name>) => Promise<T>,
+  ): Promise<T> {
+    await awake();
+    const tx = mayAbort(db.transaction(name));
+    const answer = ask(tx.store);
+    tx.commit();
+    return answer;
   }
 
   /** It is unset once this engine has replaced that record, which a full disk puts off. */
-  let [predecessor]: (number | undefined)[] = await reading("engine").getAllKeys();
+  let [predecessor]: (number | undefined)[] = await reading("engine", (store) => store.getAllKeys());
   const term = Math.max(1 + (predecessor ?? 0), 1 + newestTerm, Date.now()); // only the clock outlasts a clearing
   function fence(store: IDBPObjectStore<Schema, typeof stores, "engine", "readwrite">): Promise<unknown> {
     if (predecessor !== undefined) store.delete(predecessor).catch(() => {});
@@ -91,7 +100,8 @@ export async function openIndexedDB(
 
   /** The number of each log's last write, as it was last read, or written with success. */
   const ends = new Map<string, number>();
-  const endOf = async (name: string) => (await reading("writes").openKeyCursor(allOf(name), "prev"))?.key[1] ?? 0;
+  const endOf = async (name: string) =>
+    (await reading("writes", (store) => store.openKeyCursor(allOf(name), "prev")))?.key[1] ?? 0;
   let lastCopyTime = 0;
   const disk: Disk = {
     onClose(listener) {
@@ -117,37 +127,35 @@ export async function openIndexedDB(
       for (const [name, end] of changed) ends.set(name, end);
       return [...changed.keys()];
     },
-    summaries: async () => (await reading("summaries").getAll()).map((json) => JSON.parse(json)),
+    summaries: async () => (await reading("summaries", (store) => store.getAll())).map((json) => JSON.parse(json)),
     async read(name) {
-      const [writes, end] = await Promise.all([reading("writes").getAll(allOf(name)), endOf(name)]);
+      const [writes, end] = await Promise.all([reading("writes", (store) => store.getAll(allOf(name))), endOf(name)]);
       ends.set(name, end);
       return writes;
     },
     async copies(name) {
-      const store = reading("copies");
-      const [keys, values] = await Promise.all([store.getAllKeys(allOf(name)), store.getAll(allOf(name))]);
+      const [keys, values] = await reading("copies", (store) =>
+        Promise.all([store.getAllKeys(allOf(name)), store.getAll(allOf(name))]),
+      );
       return keys.map(([, time], i) => ({ time, delta: JSON.parse(values[i]) }));
     },
-    sessions: async (name) => reading("sessions").get(name) as Promise<string | undefined>,
+    sessions: (name) => reading("sessions", (store) => store.get(name)),
     async commit(writes) {
       const after = new Map<string, number>();
+      await awake();
       try {
         // Without strict durability, a browser reports a transaction as complete before it is on the disk.
         const tx = db.transaction(stores, "readwrite", { durability: "strict" });
         const requests: Promise<unknown>[] = [tx.done];
         try {
           requests.push(fence(tx.objectStore("engine")));
-          for (const { name, data, replace, copy, dropCopies, sessions, summary, kept } of writes) {
+          for (const { name, data, replace, copy, dropCopies, sessions, summary } of writes) {
             if (replace)
               requests.push(tx.objectStore("writes").delete(allOf(name)), tx.objectStore("sessions").delete(name));
             if (replace && !data) {
               requests.push(tx.objectStore("summaries").delete(name));
-              requests.push(tx.objectStore("sessions").delete(keysUnder(name)));
               after.set(name, 0);
             }
-            if (kept?.part === 0) requests.push(tx.objectStore("sessions").delete(keysUnder(name, kept.kind)));
-            if (kept?.data.length)
-              requests.push(tx.objectStore("sessions").put(kept.data, [name, kept.kind, kept.part]));
             if (dropCopies) requests.push(tx.objectStore("copies").delete(allOf(name)));
             if (summary) requests.push(tx.objectStore("summaries").put(summary, name));
             if (sessions) requests.push(tx.objectStore("sessions").put(sessions, name));

@@ -117,12 +117,12 @@ async function type(name: string, teams: Map<System, Tab[]>) {
 async function open(system: System, name: string, laptop: Laptop) {
   const tab = await Tab.in(await laptop.boot());
   await sleep(700);
-  const { origin, text, editable } = await tab.open(system.link(name, "Ann"));
+  const { origin, editable } = await tab.open(system.link(name, "Ann"));
   tab.press("x");
   const key = (await tab.painted()).at - origin;
   const stored = system.isStet ? await tab.page.evaluate(whenStored) : undefined;
-  await sleep(system.isStet ? 1500 : 500); // the key has outdated Stet's preview, and it draws another
-  note(name, system.name, { text, editable, key, stored, MiB: await tab.memory() });
+  await sleep(system.isStet ? 1500 : 500); // so that Stet's engine has settled
+  note(name, system.name, { editable, key, stored, MiB: await tab.memory() });
   await laptop.kill();
 }
 
@@ -183,8 +183,7 @@ console.log(
   `\nseed ${seed}, ${flags.keys} keys (peers ${flags["peer-keys"]}), ${flags.opens} openings, load ${Math.round(loadavg()[0])}`,
 );
 row("Stet over the best peer (ms)", (name) => name);
-row("first text", overBest("text"));
-row("the editor, with no preview", overBest("editable"));
+row("the editor", overBest("editable"));
 row("first key", overBest("key"));
 row("first key on disk, over their paint", overBest("stored", "key"));
 row("a key to a co-editor's paint", overBest("theirs"));

@@ -6,7 +6,6 @@ import type { Laptop } from "../harness.js";
 
 /** Its times are Unix milliseconds, so that two browsers' can be compared. */
 interface Probe {
-  text: Promise<number>;
   editable: Promise<number>;
   keyDown: number;
   change: Promise<number>;
@@ -22,7 +21,7 @@ function installProbe() {
     requestAnimationFrame(() =>
       scheduler.postTask(() => done(performance.timeOrigin + performance.now()), { priority: "user-blocking" }),
     );
-  const filled = (root: Document | ShadowRoot, blocks: number) =>
+  const filled = (root: Document, blocks: number) =>
     new Promise<number>((resolve) => {
       const observer = new MutationObserver(() => {
         if ((root.querySelector(".ProseMirror")?.childElementCount ?? 0) < blocks) return;
@@ -31,17 +30,8 @@ function installProbe() {
       });
       observer.observe(root, { childList: true, subtree: true });
     });
-  const previewed = new Promise<number>((resolve) => {
-    const { attachShadow } = Element.prototype;
-    Element.prototype.attachShadow = function (options) {
-      const root = attachShadow.call(this, options);
-      resolve(filled(root, 2));
-      return root;
-    };
-  });
   const editable = filled(document, 100);
   const probe: Probe = {
-    text: Promise.race([previewed, editable]),
     editable,
     keyDown: 0,
     change: editable,
@@ -74,13 +64,13 @@ export class Tab {
     return new Tab(laptop, page, await laptop.context.newCDPSession(page));
   }
 
-  /** Resolves with the milliseconds from the start of navigation to the first text, and to the editor. */
-  async open(address: string): Promise<{ origin: number; text: number; editable: number }> {
+  /** Resolves with the milliseconds from the start of navigation to the editor. */
+  async open(address: string): Promise<{ origin: number; editable: number }> {
     await this.page.goto(address, { waitUntil: "commit" });
     return this.page.evaluate(async () => {
-      const [origin, text, editable] = [performance.timeOrigin, await probe.text, await probe.editable];
+      const [origin, editable] = [performance.timeOrigin, await probe.editable];
       probe.awaitChange();
-      return { origin, text: text - origin, editable: editable - origin };
+      return { origin, editable: editable - origin };
     });
   }
 
