@@ -25,4 +25,4 @@ a second log of edits, outside the database's transactions and its fence. We did
 
 ## What it costs
 
-COST
+A long book shows at the moment that its first key could reach the disk before. Under 1.4 its first screen showed after 0.1 to 0.15 s, and that key was stored after 0.9 to 1.7 s.

@@ -22,6 +22,8 @@ interface Laptop {
   service: Service;
   images: Images;
   open(name: string): Promise<Manuscript>;
+  /** Fetches what it takes to sign and check remarks offline. */
+  certify(name: string): Promise<void>;
 }
 
 /** More would hold more books in memory, and they share one connection anyway. */
@@ -49,9 +51,10 @@ async function downloadBook(laptop: Laptop, name: string, signal?: AbortSignal):
   await callOn(laptop.service, name, "", { signal }); // since opening a name that has no manuscript would make one
   const comments = commentsOf(name);
   const mayReadComments = levelWith(laptop.service.tokenFor(comments), comments) !== "none";
-  const results = await Promise.allSettled(
-    (mayReadComments ? [name, comments] : [name]).map((each) => downloadText(laptop, each, signal)),
-  );
+  const results = await Promise.allSettled([
+    downloadText(laptop, name, signal),
+    ...(mayReadComments ? [downloadText(laptop, comments, signal), unlessAborted(laptop.certify(name), signal)] : []),
+  ]);
   for (const result of results) if (result.status === "rejected") throw result.reason;
 }
 
@@ -62,6 +65,7 @@ async function downloadText({ open, images }: Laptop, name: string, signal?: Abo
   try {
     signal?.throwIfAborted();
     await doc.saved();
+    await unlessAborted(doc.catchUp(), signal);
     await doc.keepOffline();
     await pinIsPermanent(doc, signal);
     await Promise.all([doc.keepOffline(), images.holdAll(name)]); // this time it only brings the disk up to date
@@ -69,6 +73,16 @@ async function downloadText({ open, images }: Laptop, name: string, signal?: Abo
     signal?.removeEventListener("abort", close);
     await doc.close();
   }
+}
+
+function unlessAborted(work: Promise<void>, signal?: AbortSignal): Promise<void> {
+  let stop = () => {};
+  return new Promise<void>((resolve, reject) => {
+    stop = () => reject(signal!.reason);
+    work.then(resolve, reject);
+    if (signal?.aborted) stop();
+    signal?.addEventListener("abort", stop);
+  }).finally(() => signal?.removeEventListener("abort", stop));
 }
 
 function pinIsPermanent(doc: Manuscript, signal?: AbortSignal): Promise<void> {

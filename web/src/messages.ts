@@ -45,7 +45,7 @@ export type Request =
   | { op: "query"; session: string; call: number; query: object }
   | { op: "heard"; session: string; notice: Notice }
   | { op: "dismiss"; session: string; changes: boolean; strays: number[] }
-  | { op: "storage" | "copies" | "keepOffline" | "away"; call: number; name: string }
+  | { op: "storage" | "copies" | "keepOffline" | "catchUp" | "away"; call: number; name: string }
   | { op: "leave"; call: number; name: string; discard: boolean }
   | { op: "list"; call: number; name?: string }
   | { op: "images"; call: number; round: object }

@@ -80,6 +80,17 @@ export class Signatures {
     await this.#credentials();
   }
 
+  /** @internal Resolves once the laptop is certified, and rejects if the service does not do that now. */
+  async certified(): Promise<void> {
+    await this.#lastAttempt;
+    if (this.#stored()) return;
+    const attempt = this.#lastAttempt!.then(() => this.#certify());
+    this.#lastAttempt = attempt.catch(() => {});
+    await attempt.catch((error) => {
+      if (error?.name !== "NotSupportedError") throw error; // a browser without Ed25519 signs nothing, online or not
+    });
+  }
+
   /**
    * Signs a message, and says under which name. The message should say where it belongs, or it could be copied there
    * from elsewhere. The result is undefined if this laptop has never been certified.

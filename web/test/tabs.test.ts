@@ -63,7 +63,7 @@ test("an engine that has heard nothing of its successor stores nothing", async (
   for (const each of [first, worker] as Pick<Page, "evaluate">[])
     await each.evaluate(`{
       const { get } = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data");
-      Object.defineProperty(MessageEvent.prototype, "data", { get() { return globalThis.hears ? get.call(this) : {}; } });
+      Object.defineProperty(MessageEvent.prototype, "data", { get() { return globalThis.hears || !(this.target instanceof BroadcastChannel) ? get.call(this) : {}; } });
     }`);
   await first.evaluate(() => document.dispatchEvent(new Event("freeze"))); // it gives up its turn, but runs on
   const second = await ann.open("stale");

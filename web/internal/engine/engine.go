@@ -54,9 +54,11 @@ type Engine struct {
 	cuts     []cut  // whose work is not done
 	tasks    []task // that have not ended, the next to run first
 	random   func() uint64
-	removals []removal // that the host has not answered, oldest first
-	sealing  []removal // those that are done, but wait for their notes
-	offline  bool      // the last connection, or attempt at one, has ended
+	removals []removal     // that the host has not answered, oldest first
+	sealing  []removal     // those that are done, but wait for their notes
+	offline  bool          // the last connection, or attempt at one, has ended
+	isCutOff bool          // the last dial has failed, rather than been given up for another
+	onlineAt time.Duration // when it last was, or 0
 	visitor
 	reporter
 	sleeper
@@ -151,6 +153,9 @@ func (e *Engine) Request(tab string, message []byte) error {
 	case "keepOffline":
 		m := e.manuscript(r.Name)
 		m.whenLoaded(func() { m.keepOffline(func(err error) { e.answer(tab, r.Call, nil, err) }) })
+	case "catchUp":
+		m := e.manuscript(r.Name)
+		m.whenLoaded(func() { m.catchUp(func(err error) { e.answer(tab, r.Call, nil, err) }) })
 	case "leave":
 		isLoaded := e.docs[r.Name] != nil
 		m := e.manuscript(r.Name)
@@ -221,13 +226,13 @@ func marshal(v any) []byte {
 	return b
 }
 
-// maxUnheard bounds the notices that wait for a page. A fallback's is never the one to go. It waits until a page says that
-// it has heard, since one that is frozen may never wake.
+// maxUnheard bounds the notices that wait for a page. A fallback's is never the one to go. Each waits until a page says that
+// it has heard, since one may have no listener, or be frozen and never wake.
 const maxUnheard = 10
 
 // Connected reports that dialing has succeeded.
 func (e *Engine) Connected(now time.Duration) {
-	e.offline, e.justWoken = false, false
+	e.offline, e.isCutOff, e.justWoken = false, false, false
 	e.round++
 	e.Laptop.Connected(now)
 }
@@ -235,7 +240,7 @@ func (e *Engine) Connected(now time.Duration) {
 // DialFailed reports that the dial has.
 func (e *Engine) DialFailed(now time.Duration) {
 	e.Laptop.DialFailed(now)
-	e.offline = !e.Online()
+	e.offline, e.isCutOff = !e.Online(), !e.Online()
 }
 
 // Disconnected reports that the connection has broken.
@@ -299,6 +304,9 @@ func (e *Engine) poll(now time.Duration) (wake time.Duration) {
 	}
 	if ready.Abandon {
 		e.host.Abandon()
+	}
+	if e.Online() {
+		e.onlineAt = now
 	}
 	wasOffline := e.offline
 	e.offline = !e.Online() && (e.offline || ready.Hangup || ready.Abandon)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"time"
@@ -24,6 +25,7 @@ type manuscript struct {
 	onlyToLeave  bool     // it is being loaded for that, and so need not be fetched if the disk lacks it
 	onLeft       []leaver
 	onKept       []func(error)     // those who wait until the disk says that its pin is permanent
+	onCaughtUp   []func(error)     // and until the service has answered a new ask
 	staleRefusal *protocol.Refusal // a refusal that was for an earlier token or access, and is no longer reported
 	demotedIn    uint64            // the Laptop.Session in which the service last made it a reader
 
@@ -55,7 +57,7 @@ type manuscript struct {
 	attached    []*session
 	views       *view.Text    // nil while there is no session
 	changes     []delta.Delta // that no session has been given yet
-	unheard     []notice      // for the next page that opens it; they are stored with the sessions
+	unheard     []notice      // until a page says that a listener has had them; they are stored with the sessions
 	presence
 	absence
 	checkpoints
@@ -132,12 +134,21 @@ func (m *manuscript) loaded() bool {
 	}
 	s := m.laptop.Status()
 	hasText := m.laptop.Ledger().Index > 0 || s.Unsaved > 0 || s.Following
-	return hasText || s.AwaitsOwnEdits || s.Refusal != nil || m.engine.offline || m.onlyToLeave || m.isPutOff()
+	isRefused := s.Refusal != nil || m.engine.Refusal() != nil
+	return hasText || s.AwaitsOwnEdits || isRefused || m.engine.isUnreachable() || m.onlyToLeave || m.isPutOff()
+}
+
+// openingPatience is as long as a laptop ever waits for one dial.
+const openingPatience = 20 * time.Second
+
+// isUnreachable reports whether a dial has failed. A slow server is not that, but a network that drops everything must be too.
+func (e *Engine) isUnreachable() bool {
+	return e.isCutOff || e.offline && e.now-e.onlineAt > openingPatience
 }
 
 // isPutOff reports whether the service keeps having the laptop ask again, for far longer than a change of owner takes.
 func (m *manuscript) isPutOff() bool {
-	return m.laptop.Asks() > 8 && m.engine.now-m.loadedAt > 20*time.Second
+	return m.laptop.Asks() > 8 && m.engine.now-m.loadedAt > openingPatience
 }
 
 // A notice is something that the writer should be told.
@@ -155,7 +166,7 @@ func (m *manuscript) notice(n replica.Notice) {
 	for _, s := range m.attached {
 		s.queue(noticeOf(kind, n.Reason))
 	}
-	if news := (notice{kind, n.Reason}); (!m.hasPage() || news.isFallback()) && !slices.Contains(m.unheard, news) {
+	if news := (notice{kind, n.Reason}); !slices.Contains(m.unheard, news) {
 		if len(m.unheard) >= maxUnheard {
 			oldest := max(0, slices.IndexFunc(m.unheard, func(n notice) bool { return !n.isFallback() }))
 			m.unheard = slices.Delete(m.unheard, oldest, oldest+1)
@@ -165,11 +176,11 @@ func (m *manuscript) notice(n replica.Notice) {
 	}
 }
 
-// forgetNotices drops those that need not wait for a page any longer.
-func (m *manuscript) forgetNotices(heard func(notice) bool) {
-	before := len(m.unheard)
-	m.unheard = slices.DeleteFunc(m.unheard, heard)
-	m.checkpointDue = m.checkpointDue || len(m.unheard) < before
+// forgetNotice drops one that a listener has had.
+func (m *manuscript) forgetNotice(heard notice) {
+	if i := slices.Index(m.unheard, heard); i >= 0 {
+		m.unheard, m.checkpointDue = slices.Delete(m.unheard, i, i+1), true
+	}
 }
 
 func (n notice) isFallback() bool { return n.Kind == "fallback" }
@@ -196,6 +207,33 @@ func (m *manuscript) storage() map[string]any {
 }
 
 func laptopID(id uint64) string { return strconv.FormatUint(id, 16) }
+
+// catchUp calls back once the laptop has all that the service has saved by now. Following does not show that, since the
+// connection may have died in silence.
+func (m *manuscript) catchUp(done func(error)) {
+	if m.err != nil {
+		done(m.err)
+		return
+	}
+	m.laptop.Reset()
+	m.engine.Touch(m.name)
+	m.onCaughtUp = append(m.onCaughtUp, done)
+}
+
+func (m *manuscript) answerCatchingUp() {
+	var err error
+	if len(m.onCaughtUp) == 0 {
+		return
+	} else if why := m.refusal(); why != nil {
+		err = errors.New(why.Reason)
+	} else if !m.laptop.Status().Following {
+		return
+	}
+	for _, done := range m.onCaughtUp {
+		done(err)
+	}
+	m.onCaughtUp = nil
+}
 
 // afterCatchingUp does what is due once the laptop follows again. A snapshot from the service is soon replaced, since it
 // is packed for size, and takes twice as long to open as the laptop's own.
@@ -236,6 +274,7 @@ func (m *manuscript) advance() {
 	case m.laptop != nil:
 		m.reportRefusedLeave()
 		m.reportKept()
+		m.answerCatchingUp()
 		m.closeAbandoned()
 		m.fallBackToReading()
 		m.askToWriteAgain()
