@@ -115,7 +115,7 @@ func (l *Laptop) callAPI(ctx context.Context, method, path string, body []byte, 
 	if method == http.MethodGet {
 		return l.callAnyServer(ctx, method, path, body, header)
 	}
-	try := unanswered.New(time.Now(), method, path, header, sha256.Sum256(body))
+	try := unanswered.New(time.Now(), method, path, body, header, sha256.Sum256(body))
 	l.mu.Lock()
 	fresh := try.Key
 	try = try.Among(l.unanswered)

@@ -111,13 +111,18 @@ func (r *remote) open(ctx context.Context, method, path string, body []byte) (io
 	return nil, &failure
 }
 
-// call sends a body, which is bytes or else becomes JSON, and decodes the answer unless that is nil.
-func (r *remote) call(method, path string, body, answer any) error {
+// encodeBody leaves bytes as they are, and makes anything else JSON.
+func encodeBody(body any) []byte {
 	data, raw := body.([]byte)
 	if !raw && body != nil {
 		data, _ = json.Marshal(body)
 	}
-	in, err := r.open(r.Context(), method, path, data)
+	return data
+}
+
+// call sends a body, and decodes the answer unless that is nil.
+func (r *remote) call(method, path string, body, answer any) error {
+	in, err := r.open(r.Context(), method, path, encodeBody(body))
 	if err != nil {
 		return err
 	}

@@ -23,14 +23,14 @@ const wasRepeated = "An earlier try, which got no answer, had done this, so noth
 // callOnce is call for a change that must not be made twice. Its key stays in a file until it has succeeded, so that
 // running the same command again is a repeat.
 func (r *remote) callOnce(method, path string, body, answer any) error {
-	return r.callAs(unanswered.New(time.Now(), method, path, r.header, body), false, method, path, body, answer)
+	return r.callAs(unanswered.New(time.Now(), method, path, encodeBody(body), r.header, body), false, method, path, body, answer)
 }
 
 // change is callOnce for a call whose command does not itself say that it was a repeat. These are short, and the same on any service, so
 // only one with the same token is taken for a repeat.
 func (r *remote) change(method, path string, body, answer any) error {
 	token, _ := r.tokenFor("localhost")
-	err := r.callAs(unanswered.New(time.Now(), method, path, token, body), true, method, path, body, answer)
+	err := r.callAs(unanswered.New(time.Now(), method, path, encodeBody(body), token, body), true, method, path, body, answer)
 	if err == nil && r.answered.Get(api.RepeatedHeader) == "true" {
 		fmt.Fprintln(r.ErrOrStderr(), wasRepeated)
 	}

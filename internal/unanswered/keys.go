@@ -10,7 +10,10 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/stetsync/stet/internal/protocol"
 )
 
 // After Lifetime without a try, asking the same is a new call.
@@ -27,23 +30,35 @@ type Try struct {
 	IsUnderWay bool `json:"-"`
 }
 
-var (
-	ofManuscript  = regexp.MustCompile(`^manuscripts/[^/?]+`)
-	writesNothing = regexp.MustCompile(`/(share|cut|anchors/find)$`)
-)
+var ofManuscript = regexp.MustCompile(`^manuscripts/[^/?]+`)
 
-// New returns the first try of a call, given all else that it says.
-func New(now time.Time, method, path string, says ...any) Try {
+// New returns the first try of a call, given its body and all else that it says. That must include the body, or a hash of it.
+func New(now time.Time, method, path string, body []byte, says ...any) Try {
 	t := Try{Key: rand.Text(), Asked: hash(method, path, says), First: now, Last: now}
-	switch book := ofManuscript.FindString(path); {
-	case book != "" && !writesNothing.MatchString(path[len(book):]):
+	if book := writtenBy(path, body); book != "" {
 		t.Target = hash(book)
-	case method != "POST":
+	} else if t.Target = t.Asked; method != "POST" {
 		t.Target = hash(path)
-	default:
-		t.Target = t.Asked
 	}
 	return t
+}
+
+// writtenBy returns the path of the manuscript that a call writes to, or "".
+func writtenBy(path string, body []byte) string {
+	book := ofManuscript.FindString(path)
+	var asked struct {
+		To     string
+		DryRun bool `json:"dry_run"`
+	}
+	switch rest := path[len(book):]; {
+	case rest == "/share", rest == "/cut", rest == "/anchors/find":
+		return ""
+	case rest == "/copy" && json.Unmarshal(body, &asked) == nil:
+		return "manuscripts/" + protocol.NameInPath(asked.To)
+	case strings.HasSuffix(rest, "/revert") && json.Unmarshal(body, &asked) == nil && asked.DryRun:
+		return ""
+	}
+	return book
 }
 
 func hash(values ...any) string {

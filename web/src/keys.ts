@@ -2,6 +2,7 @@
 // Any later write to the same manuscript ends that. The Go twin is internal/unanswered.
 
 import { fetchApi, type Call } from "./api.js";
+import { pathOf } from "./paths.js";
 
 interface Try {
   key: string;
@@ -22,10 +23,13 @@ const unanswered = new Map<string, Try>();
 /** After so long without a try, asking the same is a new call. */
 const keyLifetime = 24 * 60 * 60 * 1000;
 
-function targetOf(method: string | undefined, path: string, asked: string): string {
-  const [, book, rest] = /^(manuscripts\/[^/?]+)(.*)/.exec(path) ?? [];
-  if (book && !/\/(share|cut|anchors\/find)$/.test(rest)) return book;
-  return method === "POST" ? asked : path;
+/** The path of the manuscript that a call writes to, if any. */
+function writtenBy(path: string, { body }: Call): string | undefined {
+  const [, book, rest = ""] = /^(manuscripts\/[^/?]+)(.*)/.exec(path) ?? [];
+  const asked = () => (typeof body === "string" ? JSON.parse(body) : {});
+  if (rest === "/copy") return pathOf(asked().to);
+  const onlyReads = ["/share", "/cut", "/anchors/find"].includes(rest) || (rest.endsWith("/revert") && asked().dry_run);
+  return onlyReads ? undefined : book;
 }
 
 const archiveWatchers = new Set<() => void>();
@@ -42,7 +46,8 @@ export async function fetchOnce(service: string, path: string, init: Call): Prom
   for (const [asked, { time }] of unanswered) if (Date.now() - time > keyLifetime) unanswered.delete(asked);
   // The service tells files apart by itself.
   const asked = JSON.stringify([init.method, service, path, typeof init.body === "string" && init.body]);
-  const [earlier, target] = [unanswered.get(asked), `${service} ${targetOf(init.method, path, asked)}`];
+  const earlier = unanswered.get(asked);
+  const target = `${service} ${writtenBy(path, init) ?? (init.method === "POST" ? asked : path)}`;
   const key = earlier?.key ?? crypto.getRandomValues(new BigUint64Array(2)).join("-");
   const mine: Try = { key, target, time: Date.now(), began: earlier?.began ?? ++ticks, failed: Infinity };
   unanswered.set(asked, mine);

@@ -43,18 +43,24 @@ test("any later write to a book ends the cover of a call that has failed, but on
   const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
   const keyOf = async (call: string, ...answered: ReturnType<typeof answer>) => {
     answer = () => answered;
-    await fetchOnce(url, `manuscripts/${call}`, { method: "POST" });
+    const [path, body] = call.split(" ");
+    await fetchOnce(url, `manuscripts/${path}`, { method: "POST", body });
     return keys.at(-1);
   };
   for (const between of [204, 503]) {
     const lost = await keyOf("saga/untrash", 503);
     await keyOf("other/trash", 204);
     await keyOf("saga/share", 201);
+    await keyOf('saga/copy {"to":"other"}', 201);
+    await keyOf('saga/versions/1/revert {"dry_run":true}', 200);
     await keyOf("saga/edits", 400);
     assert.equal(await keyOf("saga/untrash", 503), lost);
     await keyOf("saga/trash", between);
     assert.notEqual(await keyOf("saga/untrash", 204), lost);
   }
+  const copy = await keyOf('saga/copy {"to":"other"}', 503);
+  await keyOf("other/trash", 204);
+  assert.notEqual(await keyOf('saga/copy {"to":"other"}', 201), copy);
   const made = await keyOf("saga/trash", 503, {}, '{"code":"not_archived"}');
   assert.notEqual(await keyOf("saga/trash", 204), made);
 
