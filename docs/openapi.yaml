@@ -351,7 +351,7 @@ paths:
       summary: List the tracked changes
       description: |
         A suggestion is what one call of `edits` has made in one place, or else all of an author's that touches. Over 16 MiB of them get 409.
-        Its `id` changes with its words, so a verdict settles only what was listed.
+        Its `id` changes with its words, so a verdict settles only what was listed. The caller's own from `edits` keep the id of that answer.
       x-level: read
       responses:
         "200":
@@ -430,7 +430,7 @@ paths:
                           description: |
                             `overlaps`: an earlier edit of the call is in the way, or its quote has words that are struck already.
                             `unsupported`: no quote can be that, the words have U+FFFC or would follow the end of a cell, or only an editor can give the verdict, as on a move, a table's cells, a note or a block's style.
-                        suggestion: { type: string, description: "Names one that it has made, whatever is added to that. Its listed `id` starts with this." }
+                        suggestion: { type: string, description: "Names one that it has made, whatever is added to that. For other names, its listed `id` starts with this." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/changes:

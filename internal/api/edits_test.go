@@ -43,6 +43,9 @@ func TestACopyEditorReadsAChapterAndSuggestsAndAWriterSettles(t *testing.T) {
 	if len(open) != 2 || !strings.HasPrefix(open[0].ID, made[0].Suggestion) || open[0].Author != "ai" || open[0].Deleted != "recieve" || open[1].Inserted != " Then he\ncame." {
 		t.Fatalf("the suggestions are %+v", open)
 	}
+	if own := apitest.Must(ai.Suggestions(s.Ctx, "book")); own[0].ID != made[0].Suggestion || own[1].ID != made[1].Suggestion {
+		t.Errorf("their author has made %v, and is listed %+v", made, own)
+	}
 	verdicts := []client.Edit{client.Accept(open[0].ID), client.Reject(open[1].ID)}
 	for _, outright := range [][]client.Edit{verdicts, fixes} {
 		_, err := ai.Edit(s.Ctx, "book", outright, client.EditOptions{})
