@@ -46,13 +46,8 @@ func (o *restoreOptions) checkArchiveIsFree(ctx context.Context, st store.Store)
 
 // settleArchive tells a store that has been filled what it may do with an archive.
 func (o *restoreOptions) settleArchive(ctx context.Context, st store.Store) error {
-	if o.dir != "" && o.source.isSecondCopy() {
-		if !isSameFile(o.source.location, secondCopy(o.dir).dir()) {
-			return nil // it will make one of its own
-		}
-		return o.source.archive.AllowNext(ctx, st)
-	}
-	if o.dir != "" && o.source.archive != nil { // so that it does not go on without one unnoticed
+	isInPlace := o.dir != "" && o.source.isSecondCopy() && isSameFile(o.source.location, secondCopy(o.dir).dir())
+	if o.dir != "" && o.source.archive != nil && !o.source.isSecondCopy() { // so that it does not go on without one unnoticed
 		if err := noteArchive(filepath.Join(o.dir, "store"), o.source.location); err != nil {
 			return err
 		}
@@ -60,7 +55,7 @@ func (o *restoreOptions) settleArchive(ctx context.Context, st store.Store) erro
 	switch {
 	case o.replaceArchive:
 		return archive.Supersede(ctx, st)
-	case o.takeOver && o.source.archive != nil:
+	case o.takeOver && o.source.archive != nil, isInPlace:
 		return o.source.archive.AllowNext(ctx, st)
 	}
 	return nil

@@ -74,8 +74,10 @@ func (o *serverOptions) keepSecondCopy(ctx context.Context, c secondCopy) error 
 
 // dropSecondCopy is for a store that has an archive, does without, or has become a cluster's. Erasures would no longer reach the copy.
 func (o *serverOptions) dropSecondCopy(ctx context.Context, c secondCopy) error {
-	if o.Archive != nil && isSameFile(c.dir(), o.archive.location) { // the operator has made it the archive
-		return ignoreMissing(os.Remove(filepath.Join(c.dir(), copyMark)))
+	if o.Archive != nil && isSecondCopy(o.archive.location) { // the operator has made it the archive, here or on another disk
+		if err := os.Remove(filepath.Join(o.archive.location, copyMark)); err != nil {
+			return err
+		}
 	}
 	if _, err := o.examine(ctx, c); errors.Is(err, errCopyIsAhead) {
 		o.Logger.Warn("the second copy has work that the store lacks; no erasure reaches it, so restore it or delete it", "in", c.dir())
@@ -114,7 +116,7 @@ func (o *serverOptions) examine(ctx context.Context, c secondCopy) (isCurrent bo
 
 // forgetSecondCopy also releases its pins, unless another archive takes them over.
 func (o *serverOptions) forgetSecondCopy(ctx context.Context) error {
-	hasHad, err := archive.ForgetSecondCopy(ctx, o.Store)
+	hasHad, err := archive.ForgetSecondCopy(ctx, o.Store, o.Archive)
 	o.GaveUpArchive = o.GaveUpArchive || hasHad && o.Archive == nil
 	return err
 }
@@ -164,13 +166,6 @@ func bytesIn(dir string) (total uint64) {
 		return nil
 	})
 	return total
-}
-
-func ignoreMissing(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
 }
 
 // explain adds the way back to an error that has stopped `stet serve`, if the copy is one.

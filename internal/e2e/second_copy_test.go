@@ -195,16 +195,37 @@ func TestASecondCopyIsNoArchiveAndMakesWayForOne(t *testing.T) {
 	s.run("restore", s.Path("real"), "--check")
 }
 
-func TestAnOperatorCanMakeTheSecondCopysDirectoryTheArchive(t *testing.T) {
+func TestAnOperatorCanMakeTheSecondCopyTheArchive(t *testing.T) {
 	t.Parallel()
-	s := startCopied(t)
-	s.server.Command = append(s.server.Command, "--archive", s.copy)
-	for range 2 {
-		rig.Terminate(s.server)
-		s.up(s.server)
-		s.awaitStatus(true, s.copy)
+	for name, prepare := range map[string]func(s *copiedService, disk string) (location string){
+		"in place": func(s *copiedService, _ string) string { return s.copy },
+		"copied": func(s *copiedService, disk string) string {
+			check(s.t, os.CopyFS(disk, os.DirFS(s.copy)))
+			return disk
+		},
+		"after the disk is lost": func(s *copiedService, disk string) string {
+			check(s.t, os.Rename(s.copy, disk), os.RemoveAll(s.store))
+			s.run("restore", disk, "--data", s.server.Dir, "--take-over")
+			return disk
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startCopied(t)
+			rig.Terminate(s.server)
+			location := prepare(s, s.Path("disk"))
+			s.server.Command = append(s.server.Command, "--archive", location)
+			for range 2 {
+				s.up(s.server)
+				s.awaitStatus(true, location)
+				s.expectEverything()
+				rig.Terminate(s.server)
+			}
+			if s.run("restore", location, "--check"); location != s.copy {
+				s.expectNoCopy()
+			}
+		})
 	}
-	s.run("restore", s.copy, "--check")
 }
 
 func TestAnExistingStoreGetsItsSecondCopyOnceThereIsRoom(t *testing.T) {
