@@ -66,6 +66,9 @@ func firstCell(cells []Cell, fits func(Cell) bool) (Cell, bool) {
 func (g storedGrid) reach(first int, id string, sides []storedGrid) int {
 	n, top := 1, g.rows[first]
 	for i, row := range g.rows[first+1 : min(len(g.rows), first+maxSpan)] {
+		if _, hasOwn := cellNamed(g.cells[row], id); hasOwn {
+			return n
+		}
 		reaches := false
 		for _, side := range sides {
 			own, ok := cellNamed(slices.Concat(side.cells[top], side.tall[top], side.tall[row], side.cells[row]), id)
@@ -122,6 +125,9 @@ func (t *StoredTable) countSpans(isInDoubt func(was, now int) bool, earlier ...[
 		for _, cell := range g.cells[row] {
 			doubts := func(side storedGrid) bool {
 				was, ok := cellNamed(side.cells[row], cell.id)
+				if !ok && span(cell.Node, "rowspan") > 1 { // it has been split off, with a number that a co-editor had given to the whole
+					was, ok = cellNamed(side.tall[row], cell.id)
+				}
 				return ok && isInDoubt(span(was.Node, "rowspan"), span(cell.Node, "rowspan"))
 			}
 			if !slices.ContainsFunc(sides, doubts) {

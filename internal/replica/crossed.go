@@ -18,7 +18,8 @@ type clash struct {
 
 var clashes = [...]clash{
 	{inserts, dropsByVerdict, (*Manuscript).lookAtTypedBlocks}, // first, for mendUnderOldCut
-	{addsBreak, movesOrRewraps, (*Manuscript).lookAtBreaks},    // before any mend goes by paths
+	{setsTablePath, setsTablePath, (*Manuscript).lookAtPaths},
+	{addsBreak, movesOrRewraps, (*Manuscript).lookAtBreaks}, // before any mend goes by paths
 	{movesOrRewraps, addsBreak, (*Manuscript).lookAtBreaks},
 	{changesStart, cutsOrMoves, (*Manuscript).lookAtChangedStarts},
 	{cutsOrMoves, changesStart, (*Manuscript).lookAtLeftMarkers},

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/text"
 )
 
@@ -100,20 +99,20 @@ func TestNoMendCarriesBodyTextIntoATable(t *testing.T) {
 }
 
 func TestAHeaderRowAndAQuotationBothHold(t *testing.T) {
-	knownbug.Open(t, "QQ12", "it reads false,")
+	t.Parallel()
 	hasBoth := func(d delta.Delta) string {
 		path := d[0].Attributes.Get("in", "")
 		return strconv.FormatBool(strings.Contains(path, "blockquote") && strings.Contains(path, "tableHeader"))
 	}
 	table := append(rowOf("1", "A"), tableMarker("", true))
-	meeting{}.play(t, table, repathing("tableCell", "tableHeader"), repathing("table:t", "blockquote:q/table:t"), hasBoth, "true")
+	crossing(t, table, repathing("tableCell", "tableHeader"), repathing("table:t", "blockquote:q/table:t"), hasBoth, "true")
 }
 
 func TestANewParagraphPartsNoNewFirstRowFromItsTable(t *testing.T) {
-	knownbug.Open(t, "RB4", "it reads ¶x(((¶a)))¶y(((¶A))),")
+	t.Parallel()
 	book := slices.Concat(delta.Delta{{Insert: "\nx"}}, rowOf("1", "A"), delta.Delta{tableMarker("", true)})
 	addRow, addParagraph := patching(append(delta.Delta{{Retain: 2}}, rowOf("2", "a")...)), patching(delta.Delta{{Retain: 2}, {Insert: "\ny"}})
 	// The laptops' ids decide which of the two comes first.
-	meeting{isOffline: true}.play(t, book, addRow, addParagraph, outlined, "¶x¶y(((¶a))((¶A)))")
-	meeting{isOffline: true}.play(t, book, addParagraph, addRow, outlined, "¶x¶y(((¶a))((¶A)))")
+	crossing(t, book, addRow, addParagraph, outlined, "¶x¶y(((¶a))((¶A)))")
+	crossing(t, book, addParagraph, addRow, outlined, "¶x¶y(((¶a))((¶A)))")
 }

@@ -6,7 +6,7 @@
 That came with the fix of QV4: `hasWords` counted the letters that Ann had joined to the body, so only the marker's own deletion was taken back. It now counts only hidden ones.
 `TestANoteComesBackWithWordsThatWentInTheSameDeletion`.
 
-The others are older, and came too late for an attempt. Their causes are from reading.
+The others are older.
 
 - **RB4.** Ben adds a paragraph just before a table, and Ann a first row. In about half of the merges there are two tables. Both insert at one place, and no mend orders that tie.
 - **RB5.** Ann merges three cells of a column, Ben adds a row within them, and Ann undoes. The cells come back with spans of 4, 3 and 2. Ben's new span is on each marker of the
@@ -14,4 +14,10 @@ The others are older, and came too late for an attempt. Their causes are from re
 - **RB6.** Ben moves a reference offline. Ann retypes its note and deletes the passage, a cut comes, Ben returns, and Ann undoes. Her words for the note end the body's paragraph. Not traced.
   With a note of one word, "Gibbon", her "Hume" landed inside the old word instead, as "GHumeibbon".
 
-**Tests,** which are expected to fail: `TestANewParagraphPartsNoNewFirstRowFromItsTable` for RB4, and those marked RB5 and RB6 in `web/test/open-undos.test.ts`.
+**RB4's fix.** It is a tie like that of a paragraph and a heading, so the later laptop moves the paragraph before the row (`strayBeforeTable`). It costs one move for each such tie.
+`TestANewParagraphPartsNoNewFirstRowFromItsTable`.
+
+**RB5's fix.** Spans were counted again after an undo, but only for cells that had been in their rows before it, and by the rows as they had been. A cell that has been split off with a span is now counted too,
+and no cell reaches into a row that has its own for that column. Ben's row stays under the first cell, which then spans two. The test is in `web/test/open-undos.test.ts`.
+
+**RB6** is open. Its test there is expected to fail.

@@ -27,7 +27,7 @@ test("a rejected move gives back a co-editor's paragraph", async () => {
   assert.equal(await b.shown(), "One/my two/Top./[a1|a2]/End.", "the paragraph is a table");
 });
 
-knownBug("RB5", "the cells have shifted", "an undone merge of cells allows for a co-editor's new row", async () => {
+test("an undone merge of cells allows for a co-editor's new row", async () => {
   const [a, b] = await desksWith("<table><tr><td>a1<td>a2<tr><td>b1<td>b2<tr><td>c1<td>c2</table><p>End.</p>");
   const cellOf = (words: string) =>
     a.after(words).then(() => a.page.evaluate(() => editor.state.selection.$head.before(-1)));
@@ -42,7 +42,7 @@ knownBug("RB5", "the cells have shifted", "an undone merge of cells allows for a
   await a.page.evaluate(() => doc.undo());
   await b.waitsFor(/\[a1\|a2/);
   await meet(a, b);
-  assert.match(await b.shown(), /\[b1\|b2\]\[c1\|c2\]/, "the cells have shifted");
+  assert.equal(await b.shown(), "[a1|a2][][b1|b2][c1|c2]/End.");
 });
 
 knownBug("RB6", "the correction is misplaced", "an undo puts a note's correction back in the note", async () => {
