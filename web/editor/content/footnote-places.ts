@@ -3,13 +3,12 @@
 
 import type { Node as DocNode } from "prosemirror-model";
 import { Plugin, type EditorState, type Transaction } from "prosemirror-state";
-import { Mapping, ReplaceAroundStep, ReplaceStep } from "prosemirror-transform";
+import { Mapping, ReplaceStep } from "prosemirror-transform";
 import type { EditorView } from "prosemirror-view";
 import type { Manuscript } from "../../src/browser.js";
 import { isRemote, suggestingAs } from "../../src/prosemirror/index.js";
 import { isCut, isDrop, isPaste } from "../../src/prosemirror/paste.js";
 import { remember } from "../../src/remember.js";
-import { isLive, rememberNotes, withoutStruck } from "./footnote-memory.js";
 import { endsAround, idsOf, isNote, isReference, liveReferences, partsOf, type Part } from "./footnote-parts.js";
 import { isStruck } from "./footnote-pastes.js";
 
@@ -17,18 +16,19 @@ import { isStruck } from "./footnote-pastes.js";
 export const placesNotes = "placesNotes";
 
 export function notesStayWithReferences(manuscript?: Manuscript): Plugin {
+  /** The notes as this page last saw them, for a reference that is pasted after its note has gone. */
   const seen = new Map<unknown, DocNode>();
   let view: EditorView;
   return new Plugin({
     view: (made) => ((view = made), {}),
-    filterTransaction(tr, state) {
-      const refusal = isRemote(tr) ? undefined : refusalOf(tr, state);
-      if (refusal) manuscript?.report(refusal);
-      return !refusal;
+    filterTransaction(tr) {
+      if (isRemote(tr) || !dropsNodeForCode(tr)) return true;
+      manuscript?.report("code cannot hold a footnote, an image or a mention, so the paragraph was left as it was");
+      return false;
     },
     appendTransaction(transactions, old, state) {
       if (transactions.every(isTyping)) return null;
-      rememberNotes(seen, old.doc, transactions, state.doc);
+      for (const { node } of partsOf(old.doc).filter(isNote)) if (isLive(node)) seen.set(node.attrs.id, node);
       if (transactions.some((tr) => isRemote(tr) || tr.getMeta(placesNotes))) return null;
 
       const { tr } = state;
@@ -70,24 +70,6 @@ function isTyping({ steps, docs }: Transaction): boolean {
   );
 }
 
-function refusalOf(tr: Transaction, state: EditorState): string | undefined {
-  if (dropsNodeForCode(tr))
-    return "code cannot hold a footnote, an image or a mention, so the paragraph was left as it was";
-  if (suggestingAs(state) !== undefined && liftsOutOfNote(tr))
-    return "taking a paragraph out of its footnote cannot be suggested; cut and paste its words, or turn Suggest off";
-  return undefined;
-}
-
-/** Only the blocks' marks change then. No suggestion records that, so no verdict could put the note together again. */
-function liftsOutOfNote({ steps, docs, doc }: Transaction): boolean {
-  const notesIn = (doc: DocNode) =>
-    String(partsOf(doc).flatMap((part) => (isNote(part) ? part.node.textContent.length : [])));
-  return steps.some(
-    (step, i) =>
-      step instanceof ReplaceAroundStep && step.toJSON().structure && notesIn(docs[i]) !== notesIn(docs[i + 1] ?? doc),
-  );
-}
-
 /** Before a paragraph becomes code, or is joined to some, ProseMirror deletes each inline node with a step of its own. */
 function dropsNodeForCode({ steps, docs, doc, mapping }: Transaction): boolean {
   return steps.some((step, i) => {
@@ -96,6 +78,8 @@ function dropsNodeForCode({ steps, docs, doc, mapping }: Transaction): boolean {
     return !!doc.resolve(mapping.slice(i + 1).map((step as ReplaceStep).from)).parent.type.spec.code;
   });
 }
+
+const isLive = (note: DocNode) => !isStruck(note) && !note.firstChild!.attrs.deletion;
 
 function bareReferences(state: EditorState): Part[] {
   const author = suggestingAs(state);
