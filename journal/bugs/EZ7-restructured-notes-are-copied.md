@@ -9,7 +9,7 @@ The referee now excuses a letter in a revived note only if that writer had seen 
 
 **What failed.** See [EZ2](EZ2-a-moved-struck-break-stays.md).
 
-**Two causes, and their fixes.** A note that is struck whole while its reference stays is suggested anew. That copy was made of all that had no survivor, which included struck letters; it now leaves those out.
-And lifting a paragraph out of a note changes only marks, which no suggestion records. With *Suggest* on, the editor now refuses that, and says why.
+**Cause and fix.** A note that is struck whole while its reference stays is suggested anew. That copy was made of all that had no survivor, which included struck letters. It now leaves those out.
+Refusing the commands that lift a paragraph out of a note was built too, and taken out: a note is isolating, so in 240 histories no command did.
 
-**Test.** "no command takes a note apart …" in `web/test/suggestions.test.ts`.
+**Test.** "a note that is put back revives no struck letter" in `web/test/suggestions.test.ts`.

@@ -702,7 +702,7 @@ async function suggestAlone(chosen: number[]) {
 
 test("whatever is suggested, rejecting gives the old text and accepting the new", () => suggestAlone(seeds(10)));
 
-test("no command takes a note apart, and so revives a struck letter", () => suggestAlone([375]));
+test("a note that is put back revives no struck letter", () => suggestAlone([375]));
 
 /** All of a document but how a line break is spelled: its blocks, their attributes, and its text with its marks. */
 function whole(node: Node): string {

@@ -9,6 +9,7 @@ import type { Manuscript } from "../../src/browser.js";
 import { isRemote, suggestingAs } from "../../src/prosemirror/index.js";
 import { isCut, isDrop, isPaste } from "../../src/prosemirror/paste.js";
 import { remember } from "../../src/remember.js";
+import { isLive, rememberNotes, withoutStruck } from "./footnote-memory.js";
 import { endsAround, idsOf, isNote, isReference, liveReferences, partsOf, type Part } from "./footnote-parts.js";
 import { isStruck } from "./footnote-pastes.js";
 
@@ -16,7 +17,6 @@ import { isStruck } from "./footnote-pastes.js";
 export const placesNotes = "placesNotes";
 
 export function notesStayWithReferences(manuscript?: Manuscript): Plugin {
-  /** The notes as this page last saw them, for a reference that is pasted after its note has gone. */
   const seen = new Map<unknown, DocNode>();
   let view: EditorView;
   return new Plugin({
@@ -28,7 +28,7 @@ export function notesStayWithReferences(manuscript?: Manuscript): Plugin {
     },
     appendTransaction(transactions, old, state) {
       if (transactions.every(isTyping)) return null;
-      for (const { node } of partsOf(old.doc).filter(isNote)) if (isLive(node)) seen.set(node.attrs.id, node);
+      rememberNotes(seen, old.doc, transactions, state.doc);
       if (transactions.some((tr) => isRemote(tr) || tr.getMeta(placesNotes))) return null;
 
       const { tr } = state;
@@ -78,8 +78,6 @@ function dropsNodeForCode({ steps, docs, doc, mapping }: Transaction): boolean {
     return !!doc.resolve(mapping.slice(i + 1).map((step as ReplaceStep).from)).parent.type.spec.code;
   });
 }
-
-const isLive = (note: DocNode) => !isStruck(note) && !note.firstChild!.attrs.deletion;
 
 function bareReferences(state: EditorState): Part[] {
   const author = suggestingAs(state);
