@@ -77,11 +77,15 @@ type library struct {
 }
 
 func runLibrary(seed uint64, story func(*library)) error {
+	return runLibraryKeeping(75*time.Second, seed, story)
+}
+
+func runLibraryKeeping(retain time.Duration, seed uint64, story func(*library)) error {
 	w := newWorld(seed, Options{})
 	return w.run(func() {
 		w.latency = time.Millisecond
 		c := w.newCluster(3, 3, 1)
-		w.cluster, c.retain, c.onCommit = c, 75*time.Second, func(*machine, store.Log, store.Record) {}
+		w.cluster, c.retain, c.onCommit = c, retain, func(*machine, store.Log, store.Record) {}
 		for _, h := range c.nodes {
 			h.data.sync, h.rate = time.Millisecond, 1
 			h.start()
@@ -173,6 +177,38 @@ func TestAMemberThatFallsBehindInALargeGroupNeedsNoCopy(t *testing.T) {
 			l.w.pass(7 * time.Second)
 			if l.w.within(5*time.Second, l.unsettled); l.w.paths[copiedGroup] > 0 {
 				l.w.fail("the group was copied")
+			}
+		})
+	})
+}
+
+// VC1. The member can never catch up, so it must not count as taking one copy for ever.
+func TestAMemberThatIsTooSlowDoesNotKeepTrimmedDataOnTheOthers(t *testing.T) {
+	onFixedSeeds(t, func(seed uint64) error {
+		return runLibraryKeeping(2*time.Second, seed, func(l *library) {
+			const size, every = 50_000, 100 * time.Millisecond
+			w, e := l.w, l.w.newClientMachine("importer")
+			client, log := l.newClient(e, ""), store.Log{Kind: store.Manuscript, Name: "book"}
+			l.nodes[2].data.perByte = 2 * every / size
+			e.Go(func() {
+				for at := (store.Pos{}); ; e.Sleep(every) {
+					ctx, _ := e.Timeout(settleWithin)
+					at, _ = client.Append(ctx, log, at, make([]byte, size))
+					_ = client.Trim(ctx, log, at.Number, at)
+				}
+			})
+			for range 90 {
+				w.pass(time.Second)
+				records := 0
+				for _, held := range l.nodes[0].data.disks[raftstore.Bulk] {
+					records += len(held.Value) / size
+				}
+				if kept := time.Duration(records) * every; kept > 15*time.Second {
+					w.fail("a sound node has the trimmed records of %v", kept)
+				}
+			}
+			if w.paths[copiedGroup] == 0 {
+				w.fail("no copy was taken")
 			}
 		})
 	})

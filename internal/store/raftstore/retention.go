@@ -82,19 +82,29 @@ func (g *replica) isCopier(id uint64) bool {
 	return g.n.ticks < g.copyingUntil[id] && g.snapshotMeta.members.has(id)
 }
 
-// A sequel is the second part of a copy, in which the member gets the log that follows it. It ends when the member has
-// all that the leader has applied, or gets no further for copyPatience.
+// A sequel is the second part of a copy, in which the member gets the log that follows it. It ends when the member has all that
+// the leader has applied, or has not gained on that for copyPatience. One that is slower than the load would otherwise keep
+// trimmed data on the others for ever.
 type sequel struct {
-	reached uint64 // the end of the log
-	until   int    // the tick
+	leastLag uint64 // in entries, so far
+	until    int    // the tick
+}
+
+func (g *replica) beginSequel() { g.sequel = sequel{math.MaxUint64, g.n.ticks + copyPatience} }
+
+// followSequel is told how far the leader is.
+func (g *replica) followSequel(leaderHas uint64) {
+	switch now, end := g.n.ticks, g.end().index; {
+	case now >= g.sequel.until || end >= leaderHas:
+		g.sequel = sequel{}
+	case leaderHas-end < g.sequel.leastLag:
+		g.sequel = sequel{leaderHas - end, now + copyPatience}
+	}
 }
 
 // tellOfCopy is called at each tick.
 func (g *replica) tellOfCopy() {
 	n := g.n
-	if n.ticks < g.sequel.until && g.end().index > g.sequel.reached {
-		g.sequel = sequel{g.end().index, n.ticks + copyPatience}
-	}
 	if (g.copy != nil || n.ticks < g.sequel.until) && g.leader != 0 && g.leader != n.ID {
 		var w wire.Writer
 		w.Int(g.group)
