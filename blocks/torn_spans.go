@@ -66,7 +66,8 @@ func firstCell(cells []Cell, fits func(Cell) bool) (Cell, bool) {
 func (g storedGrid) reach(first int, id string, sides []storedGrid) int {
 	n, top := 1, g.rows[first]
 	for i, row := range g.rows[first+1 : min(len(g.rows), first+maxSpan)] {
-		if _, hasOwn := cellNamed(g.cells[row], id); hasOwn {
+		hasOwn := func(grid storedGrid) bool { _, ok := cellNamed(grid.cells[row], id); return ok }
+		if hasOwn(g) && !slices.ContainsFunc(sides, hasOwn) { // a step has split it off
 			return n
 		}
 		reaches := false
@@ -99,18 +100,19 @@ func HasSpans(tables []*StoredTable) bool {
 
 // CountSpans returns what corrects the rowspans of a merged table. It is given the tables of the two sides.
 func (t *StoredTable) CountSpans(ours, theirs []*StoredTable) []MarkerChange {
-	return t.countSpans(func(was, _ int) bool { return was > 1 }, ours, theirs)
+	return t.countSpans(func(was Cell, _ int) bool { return span(was.Node, "rowspan") > 1 }, ours, theirs)
 }
 
 // RecountSpans is CountSpans after a step that was planned for an earlier text. A number that the step has changed is right.
+// So is one that reached beyond the table, since it counts rows that the step may have brought back.
 func (t *StoredTable) RecountSpans(before []*StoredTable) []MarkerChange {
 	if !t.hasSpans() {
 		return nil
 	}
-	return t.countSpans(func(was, now int) bool { return was > 1 && was == now }, before)
+	return t.countSpans(func(was Cell, now int) bool { return now > 1 && was.Rows == now && span(was.Node, "rowspan") == now }, before)
 }
 
-func (t *StoredTable) countSpans(isInDoubt func(was, now int) bool, earlier ...[]*StoredTable) (changes []MarkerChange) {
+func (t *StoredTable) countSpans(isInDoubt func(was Cell, now int) bool, earlier ...[]*StoredTable) (changes []MarkerChange) {
 	g := t.grid()
 	var sides []storedGrid
 	for _, tables := range earlier {
@@ -128,7 +130,7 @@ func (t *StoredTable) countSpans(isInDoubt func(was, now int) bool, earlier ...[
 				if !ok && span(cell.Node, "rowspan") > 1 { // it has been split off, with a number that a co-editor had given to the whole
 					was, ok = cellNamed(side.tall[row], cell.id)
 				}
-				return ok && isInDoubt(span(was.Node, "rowspan"), span(cell.Node, "rowspan"))
+				return ok && isInDoubt(was, span(cell.Node, "rowspan"))
 			}
 			if !slices.ContainsFunc(sides, doubts) {
 				continue

@@ -18,6 +18,6 @@ The others are older.
 `TestANewParagraphPartsNoNewFirstRowFromItsTable`.
 
 **RB5's fix.** Spans were counted again after an undo, but only for cells that had been in their rows before it, and by the rows as they had been. A cell that has been split off with a span is now counted too,
-and no cell reaches into a row that has its own for that column. Ben's row stays under the first cell, which then spans two. The test is in `web/test/open-undos.test.ts`.
+and no cell reaches into a row to which the step has given its own for that column. (A first fix stopped at any such cell, and so shortened sound spans in tables whose ids are not their columns'. `make suggestions` showed that.) Ben's row stays under the first cell, which then spans two. The test is in `web/test/open-undos.test.ts`.
 
 **RB6** is open. Its test there is expected to fail.

@@ -704,6 +704,8 @@ test("whatever is suggested, rejecting gives the old text and accepting the new"
 
 test("a note that is put back revives no struck letter", () => suggestAlone([375]));
 
+test("an undone rejection gives a merged cell its rows back", () => suggestAlone([245]));
+
 /** All of a document but how a line break is spelled: its blocks, their attributes, and its text with its marks. */
 function whole(node: Node): string {
   const marks = node.marks.map(({ type }) => `<${type.name}>`).join("");
