@@ -87,8 +87,11 @@ func (m *manuscript) trackAbsence() {
 	m.setUnseen(m.report != nil && following && !m.hasPage())
 }
 
-// noteChange adds a change to the report, if the writer has missed it.
+// noteChange adds a change to the report, if the writer has missed it. Any change may mend a stray.
 func (m *manuscript) noteChange(patch delta.Delta, byOthers bool) {
+	if m.report != nil {
+		m.report.ForgetMended(m.laptop.Doc())
+	}
 	if !m.unseen {
 		return
 	}

@@ -100,3 +100,33 @@ func TestAnEditFollowsAMoveWhoseAnswerWasLost(t *testing.T) {
 		t.Errorf("it reads %q, and its report is %+v", got, book.report)
 	}
 }
+
+func TestTypingInADeletedParagraphIsNoLongerPointedOutOnceThatIsBack(t *testing.T) {
+	s, err := service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const edit = `{"op":"edit","session":"1","patch":[%s]}`
+	ann := servedHost(t, s, 1)
+	ann.ask(fmt.Sprintf(edit, `{"insert":"Alpha here.\nBravo secnd para there.\nCharlie gone."}`))
+	ben := servedHost(t, s, 2)
+	ben.ask(`{"op":"away","call":1,"name":"book"}`)
+	ben.goOffline()
+	ben.ask(fmt.Sprintf(edit, `{"retain":12},{"insert":"Oh "},{"retain":9},{"insert":"o"},{"retain":14},{"insert":" End."}`))
+	ann.ask(fmt.Sprintf(edit, `{"retain":11},{"delete":24}`))
+	ben.SetOffline(false, ben.now)
+	ben.run(10 * time.Second)
+	m := ben.docs["book"]
+	ben.ask(fmt.Sprintf(edit, `{"insert":"So. "}`))
+	revision := m.reportRevision()
+	if len(m.viewReport().Strays) == 0 {
+		t.Fatalf("nothing is pointed out in %q", m.laptop.Doc().Text())
+	}
+
+	ann.ask(`{"op":"undo","session":"1"}`)
+	ben.Disconnected(ben.now) // this service answers only when it is asked
+	ben.run(10 * time.Second)
+	if strays := m.viewReport().Strays; len(strays) > 0 || m.reportRevision() == revision {
+		t.Errorf("%q still has the strays %v", m.laptop.Doc().Text(), strays)
+	}
+}
