@@ -25,3 +25,6 @@ The referee took a letter for erased only once no copy of it showed, and the str
 
 **Change.** The referee now also counts as erased a letter that is struck in one place, and that a writer with *Suggest* off deletes in the only place where it stands.
 The seeds, the workload and the assertions are as they were. A new test without a race pins what the product does there, for both verdicts.
+
+**Second reader.** A model that had no part in the change read the five logs, and agreed that the referee was wrong. It found that losses by a merge, a verdict, a cut or a suggested edit are still caught.
+It noted a small blind spot: the referee does not check that the two copies are halves of one move.

@@ -15,7 +15,7 @@ async function slowDisk({ page }: Desk): Promise<() => Promise<void>> {
   const opened = await page.evaluateHandle(() => {
     const [add, gate] = [doc.addImage.bind(doc), new EventTarget()];
     const isOpen = new Promise((resolve) => gate.addEventListener("open", resolve));
-    doc.addImage = (file) => isOpen.then(() => add(file));
+    doc.addImage = (file) => isOpen.then(() => add(file)).finally(() => Object.assign(globalThis, { stored: true }));
     return gate;
   });
   return () => opened.evaluate((gate) => void gate.dispatchEvent(new Event("open")));
@@ -78,6 +78,55 @@ test("a late picture replaces the words that were selected, unless somebody has 
   await meet(a, b);
   await open();
   await b.reads("▣ called./The ▣mills stood idle./Plates: end.");
+});
+
+test("a picture waits while she drags some words", async () => {
+  const [a, b] = await desksWith(book);
+  const open = await slowDisk(a);
+  await a.after("Plates:");
+  await pasteFiles(a, 1);
+  await a.select("Owls");
+  const drag = (type: string) => a.page.locator(".ProseMirror p").first().dispatchEvent(type, { dataTransfer });
+  const dataTransfer = await a.page.evaluateHandle(() => new DataTransfer());
+  await drag("dragstart");
+  await open();
+  await eventually(async () => assert.ok(await a.page.evaluate("globalThis.stored")));
+  await drag("dragend");
+  await b.reads("Owls called./The mill stood idle./Plates:▣ end.");
+});
+
+for (const [his, expected] of [
+  ["End.", "[w▣|x|c][y|z|f][g|h|i]/End.!"],
+  ["e", "[w▣|x][y|z]/[a|b|c][d|e!|f][g|h|i]/End."],
+])
+  test(`a late paste into selected cells replaces just those, and none of them once he has typed there (${his})`, async () => {
+    const table = (...rows: string[]) =>
+      `<table>${rows.map((row) => `<tr><td>${row.replaceAll(" ", "<td>")}`).join("")}</table>`;
+    const [a, b] = await desksWith(`<p>Top.</p>${table("a b c", "d e f", "g h i")}<p>End.</p>`);
+    const open = await slowDisk(a);
+    await a.page.evaluate(() => {
+      const cells: number[] = [];
+      editor.state.doc.descendants((node, pos) => void (node.type.name === "tableCell" && cells.push(pos)));
+      editor.commands.setCellSelection({ anchorCell: cells[0], headCell: cells[4] });
+    });
+    await paste(a.page, table("wPICTURE x", "y z").replace("PICTURE", picture));
+    await b.after(his).then(() => b.type("!"));
+    await meet(a, b);
+    await open();
+    await b.reads(`Top./${expected}`);
+  });
+
+test("a paste is suggested if Suggest was on when it was made", async () => {
+  const [a, b] = await desksWith(book);
+  const open = await slowDisk(a);
+  await a.press("Suggest");
+  await a.select("Owls");
+  await paste(a.page, `A${picture}`);
+  await a.press("Suggest");
+  await open();
+  await acknowledged(a.page);
+  await a.after("end.").then(() => a.type("!"));
+  await b.reads("[-Owls-][+A+][+▣+] called./The mill stood idle./Plates: end.!");
 });
 
 test("pictures arrive in a book that she has left meanwhile", async () => {

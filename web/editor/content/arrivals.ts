@@ -1,63 +1,91 @@
 // A picture takes a moment to store, and the writer goes on meanwhile. What she has asked for happens where she asked for it.
 
-import { Plugin, TextSelection, type Selection } from "prosemirror-state";
+import { cellAround, CellSelection, inSameTable } from "@tiptap/pm/tables";
+import type { ResolvedPos } from "prosemirror-model";
+import { Plugin, Selection, TextSelection } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
 import type { Manuscript } from "../../src/browser.js";
 import { followPosition } from "../../src/moves.js";
-import { offsetAt, positionAt } from "../../src/prosemirror/index.js";
+import { bindings } from "../../src/prosemirror/binding.js";
+import { offsetAt, positionAt, suggestAs, suggestingAs } from "../../src/prosemirror/index.js";
+import { isOfCells, outsideTable } from "../../src/prosemirror/selected-cells.js";
 
 /** Set while a command runs at a place. */
 let arriving: { isAtCursor: boolean } | undefined;
+
+type Stretch = [from: number, to: number];
 
 /** A selection, as offsets that follow the manuscript's changes. */
 class Place {
   readonly forget: () => void;
   readonly #selection: Selection;
   readonly #selected: string;
-  #anchor: number;
-  #head: number;
+  /** One for each of its ranges. Only a selection of cells has several. */
+  #stretches: Stretch[];
 
   constructor(
     readonly view: EditorView,
     readonly manuscript: Manuscript,
   ) {
-    this.#selection = view.state.selection;
-    [this.#anchor, this.#head] = [offsetAt(view, this.#selection.anchor), offsetAt(view, this.#selection.head)];
+    const selection = (this.#selection = view.state.selection);
+    const inText = ($pos: ResolvedPos, way: number) =>
+      isOfCells(selection) ? Selection.near($pos, way).head : $pos.pos;
+    this.#stretches = selection.ranges.map(({ $from, $to }) => [
+      offsetAt(view, inText($from, 1)),
+      offsetAt(view, inText($to, -1)),
+    ]);
     this.#selected = this.#words;
     this.forget = manuscript.on("change", (change) => {
-      // A point stays before what is typed there later, and goes after what was asked for earlier. A range takes in neither.
-      const follow = (end: number, other: number) =>
-        followPosition(change, end, end === other ? !arriving : end > other);
-      [this.#anchor, this.#head] = [follow(this.#anchor, this.#head), follow(this.#head, this.#anchor)];
+      // A point stays before what is typed there later, and goes after what was asked for earlier. A range takes in neither, but a cell does.
+      this.#stretches = this.#stretches.map(([from, to]) => {
+        const stays = isOfCells(selection) ? [true, false] : from === to ? [!arriving, !arriving] : [false, true];
+        const start = followPosition(change, from, stays[0]);
+        return [start, Math.max(start, followPosition(change, to, stays[1]))];
+      });
     });
   }
 
   get #words(): string {
-    return this.manuscript.text(Math.min(this.#anchor, this.#head), Math.max(this.#anchor, this.#head));
+    return JSON.stringify(this.#stretches.map((stretch) => this.manuscript.text(...stretch)));
   }
 
-  /** The same selection in today's document. If its words have changed, it is only their start. */
+  /** The same selection in today's document. If its words have changed, it is a cursor at which nothing is replaced. */
   get selection(): Selection {
-    const { doc } = this.view.state;
-    const was = this.#selection;
+    const [was, { doc }] = [this.#selection, this.view.state];
     if (was.$anchor.doc === doc) return was;
-    const ends = this.#words === this.#selected ? [this.#anchor, this.#head] : [Math.min(this.#anchor, this.#head)];
-    const [$anchor, $head = $anchor] = ends.map((offset) => doc.resolve(positionAt(this.view, offset)));
-    return TextSelection.between($anchor, $head);
+    const resolve = (offset: number) => doc.resolve(positionAt(this.view, offset));
+    const [[$from, $to], isSame] = [this.#stretches[0].map(resolve), this.#words === this.#selected];
+    if (!isOfCells(was)) {
+      if (!isSame) return TextSelection.between($from, $from);
+      return was.anchor > was.head ? TextSelection.between($to, $from) : TextSelection.between($from, $to);
+    }
+    const cells = this.#stretches.map(([from]) => cellAround(resolve(from)));
+    const [$anchor, $head] = [was.$anchorCell, was.$headCell].map(
+      ({ pos }) => cells[was.ranges.findIndex(({ $from }) => $from.before() === pos)],
+    );
+    const again = isSame && $anchor && $head && inSameTable($anchor, $head) && new CellSelection($anchor, $head);
+    return again && again.ranges.length === cells.length ? again : outsideTable(Selection.near($from));
   }
 }
 
-/** Runs a command with the selection at a place, and gives the writer's own back. It returns the place after what it inserted. */
-function runAt(place: Place, command: () => void): Place {
+/**
+ * Runs a command with the selection at a place, and with Suggest as it was then, and gives the writer's own back.
+ * It returns the place after what it inserted.
+ */
+function runAt(place: Place, author: string | undefined, command: () => void): Place {
   const { view, manuscript } = place;
-  const [wanted, { selection, storedMarks }] = [place.selection, view.state];
+  const [wanted, { selection, storedMarks }, herName] = [place.selection, view.state, suggestingAs(view.state)];
   const hers = selection.eq(wanted) ? undefined : new Place(view, manuscript);
+  const suggest = (name?: string) => author !== herName && suggestAs(name)(view.state, view.dispatch);
   arriving = { isAtCursor: !hers };
   try {
     if (hers) view.dispatch(view.state.tr.setSelection(wanted));
+    if (!view.state.selection.eq(wanted)) throw new Error("its place could not be selected");
+    suggest(author);
     command();
     return new Place(view, manuscript);
   } finally {
+    suggest(herName);
     if (hers) view.dispatch(view.state.tr.setSelection(hers.selection).setStoredMarks(storedMarks));
     arriving = undefined;
     hers?.forget();
@@ -84,9 +112,11 @@ export function arrive(
   work: (put: (command: () => void) => Promise<void>) => Promise<void>,
 ): void {
   let place = new Place(view, manuscript);
+  const author = suggestingAs(view.state);
+  const isBusy = () => view.composing || bindings.get(view)?.isDragging;
   const put = async (command: () => void) => {
-    while (view.composing && view.dom.isConnected) await new Promise((resolve) => setTimeout(resolve, 100));
-    if (view.editable) place = runAt(place, command);
+    while (isBusy() && view.dom.isConnected) await new Promise((resolve) => setTimeout(resolve, 100));
+    if (view.editable) place = runAt(place, author, command);
     else manuscript.report("a picture was left out, since the manuscript can no longer be edited");
   };
   const holdPage = (event: Event) => event.preventDefault();
