@@ -27,6 +27,17 @@ type Summary struct {
 	Revocations int   `json:"revocations"`
 	Bytes       int64 `json:"bytes,omitempty"`
 	Repeated    bool  `json:"repeated,omitempty"` // the stores had been restored from it already
+
+	// PartitionTimes is only an archive's. It has all that each partition had saved by then, in Unix seconds.
+	PartitionTimes []uint64 `json:"partition_times,omitempty"`
+}
+
+// wholeUntil returns the From of the recovery.Lapse that a restore leaves.
+func (s Summary) wholeUntil() []uint64 {
+	if len(s.PartitionTimes) > 0 {
+		return s.PartitionTimes
+	}
+	return []uint64{uint64(max(0, s.Time.Unix()))}
 }
 
 // A header is a backup's first frame.

@@ -185,7 +185,6 @@ func (c *copier) copy(ctx context.Context, book string, readText func(context.Co
 		for _, name := range c.withComments(book) {
 			err := step(ctx, func(ctx context.Context) error {
 				m, err := readText(ctx, name)
-				m.Dates = m.Dates.At(uint64(time.Now().Unix()))
 				texts = append(texts, m)
 				return err
 			})

@@ -11,7 +11,7 @@ import (
 
 // Write writes a backup that has only the excerpt. It has no settings, so it serves for a copy and not for a restore.
 func (e Excerpt) Write(ctx context.Context, to io.Writer) error {
-	out := Assemble(to, Summary{}, nil)
+	out := Assemble(to, Summary{Label: Label{Time: e.Time}}, nil)
 	for kind := store.Setting + 1; kind < store.Kinds; kind++ {
 		names, err := e.Attached.List(ctx, kind)
 		if err != nil {

@@ -62,7 +62,7 @@ func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (
 			delete(pasts, name)
 			delete(histories, name)
 			group.Go(func() error {
-				c, err := v.visitManuscript(working, payload, past, history, summary.Time)
+				c, err := v.visitManuscript(working, payload, past, history)
 				if err == nil && c.Ledger.Erased && strings.HasSuffix(c.Name, auth.CommentsSuffix) {
 					deletedComments.Add(1)
 				}
@@ -108,9 +108,8 @@ func (v visitor) visitLog(ctx context.Context, payload []byte) error {
 	return nil
 }
 
-func (v visitor) visitManuscript(ctx context.Context, payload, past, history []byte, made time.Time) (catalog.Copy, error) {
+func (v visitor) visitManuscript(ctx context.Context, payload, past, history []byte) (catalog.Copy, error) {
 	c, err := decodeManuscript(payload, past, history)
-	c.Dates = c.Dates.At(uint64(max(0, made.Unix())))
 	if err == nil && v.manuscript != nil {
 		err = step(ctx, func(ctx context.Context) error { return v.manuscript(ctx, c) })
 	}
@@ -158,6 +157,7 @@ type Excerpt struct {
 	Manuscript *catalog.Copy // nil if the backup lacks it
 	Comments   *catalog.Copy // the manuscript with its comment threads, or nil
 	Attached   store.Store   // in memory, with its images and versions
+	Time       time.Time     // the backup has all that was saved of it by then
 }
 
 // Extract reads one manuscript out of a backup. If there is damage, it also returns what it found before that.
@@ -165,6 +165,11 @@ func Extract(ctx context.Context, from io.Reader, name string, progress Progress
 	excerpt := Excerpt{Attached: new(store.Memory)}
 	_, err := visitor{
 		workers: 1,
+		begin: func(_ context.Context, summary Summary) error {
+			whole := summary.wholeUntil()
+			excerpt.Time = time.Unix(int64(whole[catalog.PartitionOf(name, len(whole))]), 0).UTC()
+			return nil
+		},
 		manuscript: func(_ context.Context, c catalog.Copy) error {
 			switch {
 			case c.Ledger.Index == 0 || c.Ledger.Erased:

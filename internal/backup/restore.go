@@ -40,7 +40,7 @@ type Target struct {
 // succeeded. After a failure, call it again with the same backup and stores.
 func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) (Summary, error) {
 	var restore *catalog.Restore
-	var key []byte // under which the lost cluster attested laptops' positions
+	var lost recovery.Setting // it has the key under which the lost cluster attested laptops' positions
 	summary, err := visitor{
 		workers: writers,
 		begin: func(ctx context.Context, summary Summary) (err error) {
@@ -53,7 +53,7 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 				return nil
 			case log.Log == recovery.Log:
 				old, err := recovery.Decode(log.Records[len(log.Records)-1])
-				key = old.Key
+				lost = old
 				return err
 			}
 			return restore.PutLog(ctx, log.Log, log.Records)
@@ -73,7 +73,7 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 		if err := addRevocations(ctx, to.Store, to.Revoke, restore.Filled); err != nil || restore.Filled {
 			return err
 		}
-		if err := beginRecovery(ctx, to, summary, key); err != nil {
+		if err := beginRecovery(ctx, to, summary, lost); err != nil {
 			return err
 		}
 		reads := new(store.ReadSet)
@@ -124,7 +124,7 @@ func addRevocations(ctx context.Context, to store.Store, revocations []auth.Revo
 }
 
 // beginRecovery may be repeated, since no server has seen what an interrupted restore wrote.
-func beginRecovery(ctx context.Context, to Target, summary Summary, key []byte) error {
+func beginRecovery(ctx context.Context, to Target, summary Summary, lost recovery.Setting) error {
 	s, err := readSeries(ctx, to.Store)
 	if err != nil {
 		return err
@@ -143,7 +143,8 @@ func beginRecovery(ctx context.Context, to Target, summary Summary, key []byte) 
 	if now.Before(summary.Time) { // a new machine's clock may not have been set, and the recovery must not be over already
 		now = summary.Time
 	}
-	setting := recovery.Setting{Key: key, ID: id, Began: now, Until: now.Add(to.Recovery)}
+	setting := recovery.Setting{Key: lost.Key, ID: id, Began: now, Until: now.Add(to.Recovery), Lapses: lost.Lapses}
+	setting.AddLapse(summary.wholeUntil(), now)
 	_, err = recovery.Change(ctx, to.Store, func(r *recovery.Setting) { *r = setting })
 	return err
 }

@@ -34,7 +34,7 @@ const (
 	frameEnd                   // last; with the number of manuscripts, if the header could only estimate it
 	framePadding               // means nothing
 	framePast                  // somewhere before a manuscript's frame: its name and its Past, if it has one
-	frameHistory               // likewise its History, if that is kept
+	frameHistory               // likewise its History; formats up to 6 have that only if it is kept
 )
 
 const maxFrame = 1 << 31
@@ -153,7 +153,7 @@ func (w *writer) manuscript(c catalog.Copy) error {
 			return err
 		}
 	}
-	if c.IsKept {
+	if c.IsKept || len(c.Dates) > 0 {
 		var payload wire.Writer
 		payload.Text(c.Name)
 		c.History.Write(&payload)

@@ -23,7 +23,12 @@ import (
 // It pins what it reads; call Confirm once the backup is stored. With nil for owners it pins nothing, and writes only
 // a record that it was made.
 func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) error {
-	summary := Summary{Label: Label{rand.Text(), time.Now().UTC().Truncate(time.Second)}, Pinned: owners != nil}
+	return WriteAt(ctx, to, st, owners, time.Now())
+}
+
+// WriteAt is Write for a cluster whose clock is not this machine's.
+func WriteAt(ctx context.Context, to io.Writer, st store.Store, owners Owners, now time.Time) error {
+	summary := Summary{Label: Label{rand.Text(), now.UTC().Truncate(time.Second)}, Pinned: owners != nil}
 	var settings []Log
 	var holds []string
 	reads := new(store.ReadSet)

@@ -40,7 +40,7 @@ func decodePoints(b []byte) (ms BackupPoints, err error) {
 // LastBackupPoints returns the points at the end of a partition's log, or nil if it states none.
 func LastBackupPoints(records []store.Record) (*BackupPoints, error) {
 	var last []byte
-	err := eachCommit(records, func(_ uint64, points, _ []byte) error {
+	err := eachCommit(records, func(_, _ uint64, points, _ []byte) error {
 		if points != nil {
 			last = points
 		}

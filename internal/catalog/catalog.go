@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/recovery"
@@ -30,6 +31,7 @@ type Catalog struct {
 	recent   map[string]*Recent
 	recovery recovery.Setting
 	logEnd   store.Pos // of the partition that was read last
+	readAt   time.Time // likewise
 }
 
 // Open reads the partitions' logs, and lists the manuscripts.
@@ -75,7 +77,7 @@ func (c *Catalog) readPartition(ctx context.Context, s store.Store, partition st
 	if err != nil {
 		return err
 	}
-	if len(records) > 0 {
+	if c.readAt = time.Now(); len(records) > 0 {
 		c.logEnd = records[len(records)-1].Pos
 	}
 	found, err := FoldLog(records)
@@ -168,7 +170,7 @@ type Copy struct {
 	Ledger    *manuscriptlog.Ledger // where the stored log ends
 	StoredLog manuscriptlog.StoredLog
 	Past      manuscriptlog.Past // up to the stored log's snapshot; it may be empty
-	History                      // its last date may be Pending
+	History
 }
 
 // CheckAttached fails with ErrErased if the manuscript's versions and images may have been cleared since it was copied.
@@ -188,7 +190,7 @@ func (c *Catalog) Read(ctx context.Context, name string) (Copy, error) {
 		if err != nil {
 			return Copy{}, err
 		}
-		whole.noteDate(h.Ledger, r.Ledger, manuscriptlog.Pending)
+		whole.Dates = whole.Dates.Add(r.Dates.After(h.Ledger.Index)...).By(uint64(max(0, c.readAt.Unix())))
 		whole.Ledger, whole.StoredLog.Segments = r.Ledger, append(slices.Clip(a.Segments), rest)
 	}
 	return whole, c.CheckComplete(name, whole.Ledger)

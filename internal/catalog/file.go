@@ -32,8 +32,9 @@ const (
 	chunkBytes   = 256 << 10
 	isDated      = 1 << 20 // is added to a head's number of chunks if its time follows
 	keepsHistory = 1 << 19 // likewise, if History.IsKept; only with isDated
+	listsDates   = 1 << 18 // likewise, if the dates of its write follow the time
 
-	// A larger ledger does not fit in a head. The head then has none, and its write starts with the ledger.
+	// A larger ledger does not fit in a head, with its dates. The head then has none, and its write starts with the ledger.
 	maxHeadLedger = store.MaxRecord - inlineBytes - 64
 )
 
@@ -44,26 +45,16 @@ type Head struct {
 	Stored  int       // bytes from there on
 	Base    uint64    // the index of its snapshot
 	Ledger  *manuscriptlog.Ledger
-	Changed uint64 // in Unix seconds, when an edit last reached the file; 0 if none has since a restore or an upgrade
-	Extras         // only reading the whole file finds them
+	Changed uint64 // in Unix seconds, when its last change was saved; 0 if an old backup or release has not said
+	Extras         // only reading the whole file finds them, but a write takes its Dates from here
 
 	LedgerBytes int // of Stored, that this head's ledger takes
 
 	chunks int // before it, that hold its write
 	inline []byte
-}
 
-// LastChange is Changed if that is known. Otherwise it is the time of the last cut, which follows edits within minutes, or 0.
-func (h Head) LastChange() uint64 { return cmp.Or(h.Changed, h.Ledger.Newest().Time) }
-
-// Date sets Changed for a write that brings the file up to a ledger. Entries have no times, so that keystrokes need not pay for them.
-func (h *Head) Date(next *manuscriptlog.Ledger, now uint64) {
-	if h.Changed = h.LastChange(); !h.Ledger.Exists() || next.HasChangedSince(h.Ledger) {
-		h.Changed = now
-	}
-	if h.Dates != nil {
-		h.noteDate(h.Ledger, next, h.Changed)
-	}
+	listed         manuscriptlog.Dates // of its write
+	isDatedByWrite bool                // it is of format 6 or earlier, so Changed is the time of a write, up to 40 s after the change
 }
 
 // The Extras of a snapshot are what the service knows beyond its ledger. It can do without them.
@@ -71,12 +62,12 @@ type Extras struct {
 	// NotedFrom is nil, or an older cut than the snapshot's. The cuts since have noted every reference to an image that they dropped.
 	NotedFrom *uint32
 	Past      manuscriptlog.Past // empty unless the ledger NeedsPast
-	History                      // every head says whether it IsKept, and adds a date; only a restore stores dates here
+	History                      // the heads say whether it IsKept, and have the dates; a restore into format 6 stored those here
 }
 
 // encode returns their chunk, or nil if there are none.
 func (x Extras) encode() []byte {
-	hasHistory := len(x.Authors)+len(x.Dates) > 0
+	hasHistory := len(x.Authors) > 0
 	if x.NotedFrom == nil && x.Past.IsEmpty() && !hasHistory {
 		return nil
 	}
@@ -86,7 +77,7 @@ func (x Extras) encode() []byte {
 		x.Past.Write(&w)
 	}
 	if hasHistory {
-		x.History.Write(&w)
+		History{Authors: x.Authors, IsKept: true}.Write(&w)
 	}
 	return w
 }
@@ -106,9 +97,13 @@ func decodeHead(b []byte) (h Head, err error) {
 	r := wire.Reader{Rest: b}
 	r.Require(r.Version() == nil)
 	h.Start, h.Base, h.Stored, h.chunks = r.Uint(), r.Uint(), int(r.Upto(1<<50))+len(b), r.Int()
-	if h.chunks&isDated != 0 {
-		h.chunks, h.IsKept, h.Changed = h.chunks&^(isDated|keepsHistory), h.chunks&keepsHistory != 0, r.Uint()
+	if flags := h.chunks; flags&isDated != 0 {
+		h.chunks, h.IsKept, h.Changed = flags&^(isDated|keepsHistory|listsDates), flags&keepsHistory != 0, r.Uint()
+		if flags&listsDates != 0 {
+			h.listed = manuscriptlog.ReadDates(&r)
+		}
 	}
+	h.isDatedByWrite = r.Format <= 6
 	if ledger := r.Bytes(); len(ledger) > 0 || h.chunks == 0 || r.Err != nil {
 		h.Ledger, err = manuscriptlog.DecodeLedger(ledger)
 		h.LedgerBytes = len(ledger)
@@ -190,7 +185,7 @@ func decodeFile(records []store.Record) (h Head, a manuscriptlog.StoredLog, err 
 		} else {
 			a.Segments = append(a.Segments, write.Segments...)
 		}
-		h.noteDate(before, head.Ledger, head.Changed)
+		h.noteWrite(before, head)
 		before = head.Ledger
 	}
 	h.IsKept = isKept
@@ -251,9 +246,9 @@ func gather(records []store.Record) (Head, error) {
 	return h, nil
 }
 
-// Write adds a stored log that ends where the ledger does.
+// Write adds a stored log that ends where the ledger does. The head's Dates are those of that stored log.
 func (f File) Write(ctx context.Context, h Head, a manuscriptlog.StoredLog, ledger *manuscriptlog.Ledger) (_ Head, err error) {
-	if len(a.Snapshot) > 0 || h.End.Number == 0 && len(h.Dates) > 0 {
+	if len(a.Snapshot) > 0 {
 		chunk := h.Extras.encode()
 		h.Start, h.Base, h.Stored = h.End.Number+1, a.Base, len(chunk)
 		if chunk != nil {
@@ -262,10 +257,11 @@ func (f File) Write(ctx context.Context, h Head, a manuscriptlog.StoredLog, ledg
 			}
 		}
 	}
-	h.Extras = Extras{History: History{IsKept: h.IsKept}} // a head stays in memory
+	flags, dates := h.encodeDates(a)
+	h.Extras, h.listed = Extras{History: History{IsKept: h.IsKept}}, nil // a head stays in memory
 	inline, chunks := a.Encode(), 0
 	headLedger := ledger.Encode()
-	if h.LedgerBytes = len(headLedger); h.LedgerBytes > maxHeadLedger {
+	if h.LedgerBytes = len(headLedger); h.LedgerBytes+len(dates) > maxHeadLedger {
 		var w wire.Writer
 		w.Bytes(headLedger)
 		inline, headLedger = append(w, inline...), nil
@@ -284,22 +280,32 @@ func (f File) Write(ctx context.Context, h Head, a manuscriptlog.StoredLog, ledg
 	w.Uint(h.Start)
 	w.Uint(h.Base)
 	w.Int(h.Stored)
-	switch {
-	case h.IsKept:
-		w.Int(chunks | isDated | keepsHistory)
-		w.Uint(h.Changed)
-	case h.Changed > 0:
-		w.Int(chunks | isDated)
-		w.Uint(h.Changed)
-	default:
-		w.Int(chunks)
-	}
+	w.Int(chunks | flags)
+	w.Raw(dates)
 	w.Bytes(headLedger)
 	w.Raw(inline)
 	h.Stored += len(w)
 	h.Ledger = ledger
 	h.End, err = f.store.Append(ctx, f.log, h.End, w)
 	return h, err
+}
+
+// encodeDates returns what is added to the number of chunks in the head of a write, and what follows that.
+func (h Head) encodeDates(a manuscriptlog.StoredLog) (flags int, w wire.Writer) {
+	if h.IsKept {
+		flags |= keepsHistory
+	}
+	if len(h.Dates) > 0 && !h.impliesDates(a) {
+		flags |= listsDates
+	}
+	if flags != 0 || h.Changed > 0 {
+		flags |= isDated
+		w.Uint(h.Changed)
+	}
+	if flags&listsDates != 0 {
+		h.Dates.Write(&w)
+	}
+	return flags, w
 }
 
 // Replace writes a snapshot, reads it back, and only then discards what came before.

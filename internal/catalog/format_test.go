@@ -16,7 +16,7 @@ func TestFormatOfAPartition(t *testing.T) {
 	var sections wire.Writer
 	Section{Name: "a", Entries: manuscriptlog.Segment{After: 1, Last: 4, Data: []byte("rows")}, Ledger: []byte("ledger"), Erase: Deadline{In: 5}}.Write(&sections)
 	Section{Name: "b", Entries: manuscriptlog.Segment{After: 6, Last: 6}}.Write(&sections)
-	golden.Same(t, "record", Record{Addr: "host:1", Epoch: 7, Nonce: 8, more: true, data: sections}.Encode())
+	golden.Same(t, "record", Record{Addr: "host:1", Epoch: 7, Nonce: 8, Time: 9, more: true, data: sections}.Encode())
 
 	var names []string
 	for _, name := range []string{"", "a", "book/1", "é😀"} { // where a manuscript is kept is part of the format too
@@ -28,6 +28,7 @@ func TestFormatOfAPartition(t *testing.T) {
 func TestFormatOfAFile(t *testing.T) {
 	f := FileOf(new(store.Memory), "a")
 	h, err := f.Write(t.Context(), Head{}, manuscriptlog.StoredLog{Base: 3, Snapshot: make([]byte, inlineBytes)}, manuscriptlog.NewLedger())
+	h.AddDates(manuscriptlog.Dates{{Index: 4, Time: 6, IsLate: true}, {Index: 5, Time: 7}})
 	_, err2 := f.Write(t.Context(), h, manuscriptlog.StoredLog{Segments: []manuscriptlog.Segment{{After: 3, Last: 5, Data: []byte("rows")}}}, h.Ledger)
 	records, err3 := f.store.Read(t.Context(), f.log, 0)
 	if err := errors.Join(err, err2, err3); err != nil {

@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/stetsync/stet/internal/store"
 )
 
 // Join returns a manuscript from copies of its file's records, and what its partition's log has of it, which may be nil.
-// One whose file is damaged comes as from ReadRaw.
-func Join(name string, file []store.Record, recent *Recent) (Copy, error) {
-	c := &Catalog{files: map[string]File{name: FileOf(copiedLog{records: file}, name)}, recent: map[string]*Recent{name: recent}}
+// That was copied at the given time. One whose file is damaged comes as from ReadRaw.
+func Join(name string, file []store.Record, recent *Recent, copied time.Time) (Copy, error) {
+	c := &Catalog{files: map[string]File{name: FileOf(copiedLog{records: file}, name)}, recent: map[string]*Recent{name: recent}, readAt: copied}
 	whole, err := c.Read(context.Background(), name)
 	if errors.Is(err, ErrDamagedFile) {
 		return c.ReadRaw(context.Background(), name)

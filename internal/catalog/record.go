@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ type Record struct {
 	Addr   string // the owner's
 	Epoch  uint64 // the number of its first record
 	Nonce  uint64 // in that one, so that no two takeovers look like one append repeated
+	Time   uint64 // of the commit, in Unix seconds, which dates its changes; formats up to 6 have none
 	more   bool   // the commit goes on in the next record, and counts only if that follows
 	points bool   // the commit starts with the partition's BackupPoints
 	data   []byte // then come its sections
@@ -24,11 +26,13 @@ type Record struct {
 
 // Encode returns the record as it is stored.
 func (c Record) Encode() []byte {
-	w := append(make(wire.Writer, 0, len(c.data)+len(c.Addr)+16), wire.Version)
+	w := append(make(wire.Writer, 0, len(c.data)+len(c.Addr)+24), wire.Version)
 	w.Text(c.Addr)
 	w.Uint(c.Epoch)
 	w.Uint(c.Nonce)
-	w.Flags(c.more, c.points)
+	if w.Flags(c.more, c.points, c.Time > 0); c.Time > 0 {
+		w.Uint(c.Time)
+	}
 	w.Raw(c.data)
 	return w
 }
@@ -40,7 +44,10 @@ func ReadRecord(b []byte) (Record, error) {
 		return Record{}, err
 	}
 	c := Record{Addr: r.Text(), Epoch: r.Uint(), Nonce: r.Uint()}
-	r.Flags(&c.more, &c.points)
+	var hasTime bool
+	if r.Flags(&c.more, &c.points, &hasTime); hasTime {
+		c.Time = r.Upto(1 << 40)
+	}
 	c.data = r.Rest
 	return c, r.Err
 }
@@ -64,6 +71,8 @@ type Section struct {
 	Repeats bool     // with a ledger: the same owner wrote the one before, so it is certainly the same history
 
 	Editors manuscriptlog.Editors // of the entries; only noted if there are webhooks
+
+	time uint64 // that of its Record, if EachSection has read it
 }
 
 // A Deadline is noted twice: as a date, which no takeover moves, and as the time that was left, which no wrong clock does.
@@ -111,7 +120,8 @@ type Recent struct {
 	Name   string
 	Ledger *manuscriptlog.Ledger // nil if its first section has been trimmed; then its file has all of it
 	Tail   manuscriptlog.Segment
-	Starts []int // where each entry begins in the tail
+	Starts []int               // where each entry begins in the tail
+	Dates  manuscriptlog.Dates // of the tail's changes; the last may be Pending
 	Erase  Deadline
 	Damage error  // why its sections cannot be folded; its ledger is then nil
 	Last   uint64 // the entry at which they end
@@ -128,11 +138,11 @@ type Recent struct {
 // EachSection calls f on the sections of each whole commit in a partition's log, until it fails. The number is that of the
 // commit's last record.
 func EachSection(records []store.Record, f func(number uint64, n Section) error) error {
-	return eachCommit(records, func(number uint64, _, sections []byte) error {
+	return eachCommit(records, func(number, time uint64, _, sections []byte) error {
 		for r := (wire.Reader{Rest: sections}); r.More(); {
 			n := ReadSection(&r)
 			err := r.Err
-			if err == nil {
+			if n.time = time; err == nil {
 				err = f(number, n)
 			}
 			if err != nil {
@@ -144,7 +154,7 @@ func EachSection(records []store.Record, f func(number uint64, n Section) error)
 }
 
 // eachCommit is EachSection for whole commits. The backup points are nil in most.
-func eachCommit(records []store.Record, f func(number uint64, points, sections []byte) error) error {
+func eachCommit(records []store.Record, f func(number, time uint64, points, sections []byte) error) error {
 	var commit Record
 	for _, stored := range records {
 		c, err := ReadRecord(stored.Data)
@@ -164,7 +174,7 @@ func eachCommit(records []store.Record, f func(number uint64, points, sections [
 		if r.Err != nil {
 			return fmt.Errorf("record %d: %w", stored.Number, r.Err)
 		}
-		if err := f(stored.Number, points, r.Rest); err != nil {
+		if err := f(stored.Number, c.Time, points, r.Rest); err != nil {
 			return err
 		}
 	}
@@ -221,7 +231,13 @@ func (m *Recent) add(n Section) error {
 		continues = err == nil && after.Has(before.Position())
 	}
 	if !continues {
-		m.Tail, m.Starts, m.pieces, m.tailBytes = manuscriptlog.Segment{After: n.Entries.After}, nil, nil, 0
+		m.Tail, m.Starts, m.Dates, m.pieces, m.tailBytes = manuscriptlog.Segment{After: n.Entries.After}, nil, nil, nil, 0
+	}
+	if n.time > 0 {
+		m.Dates.By(n.time)
+	}
+	if n.Entries.HasChange() {
+		m.Dates = m.Dates.Add(manuscriptlog.Date{Index: n.Entries.Last, Time: cmp.Or(n.time, manuscriptlog.Pending)})
 	}
 	m.addStarts(n.Entries)
 	m.Tail.Last = n.Entries.Last
@@ -261,7 +277,7 @@ func (m *Recent) fold() (*manuscriptlog.Ledger, error) {
 	return ledger, since.Each(0, func(_ uint64, e *manuscriptlog.Entry) error { return ledger.Apply(e) })
 }
 
-// AppendCommit splits sections over as many records as they need, each with the address and epoch of c. The backup points may be nil.
+// AppendCommit splits sections over as many records as they need, each with the address, epoch and time of c. The backup points may be nil.
 func AppendCommit(ctx context.Context, s store.Store, partition int, c Record, end store.Pos, points *BackupPoints, sections []byte) (first, _ store.Pos, err error) {
 	if c.points = points != nil; c.points {
 		var w wire.Writer

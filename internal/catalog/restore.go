@@ -73,10 +73,8 @@ func (r *Restore) Put(ctx context.Context, c Copy) error {
 		r.deferred = append(r.deferred, c.Name)
 	}
 	r.mu.Unlock()
-	h := Head{Extras: Extras{Past: c.Past}}
-	if c.IsKept {
-		h.History, h.Changed = c.History, c.Dates.Last()
-	}
+	h := Head{Changed: c.Dates.Last(), Extras: Extras{Past: c.Past, History: c.History}}
+	h.Dates = manuscriptlog.Dates(nil).Add(c.Dates...) // format 6 has one for each write
 	_, err := FileOf(r.store, c.Name).Write(ctx, h, c.StoredLog, c.Ledger)
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/flaw"
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
@@ -24,6 +25,7 @@ type Job struct {
 	Head      *catalog.Head // the file's, if known; the job leaves the new one here
 	Ledger    *manuscriptlog.Ledger
 	Tail      manuscriptlog.Segment // ends where the ledger does
+	Dates     manuscriptlog.Dates   // of the changes in that
 	Cut       uint64                // the index of a cut to compact at; or 0
 	Loose     bool                  // see manuscriptlog.StoredLog.CompactLoosely
 
@@ -127,12 +129,12 @@ func (j *Job) run() (err error) {
 	if err := j.noteKeeping(&h); err != nil {
 		return err
 	}
-	h.Date(j.Ledger, j.compactor.Stamp())
+	if flaw.Planted(flaw.DateByWrite) && len(j.Dates) > 0 {
+		j.Dates = manuscriptlog.Dates{{Index: j.Ledger.Index, Time: j.compactor.Stamp()}}
+	}
+	h.AddDates(j.Dates)
 	before := h.Stored
 	if j.Cut > 0 {
-		if len(h.Dates) == 0 { // this is the file's first write
-			h.Dates = manuscriptlog.Dates{{Index: j.Ledger.Index, Time: h.Changed}}
-		}
 		a.Segments = append(slices.Clip(a.Segments), fresh)
 		h, err = j.compact(ctx, h, a)
 		j.Written, j.Reclaimed = h.Stored, max(0, before-h.Stored)
@@ -179,7 +181,8 @@ func (j *Job) compact(ctx context.Context, h catalog.Head, a manuscriptlog.Store
 	if err != nil {
 		return h, err
 	}
-	h.Extras = catalog.Extras{Past: past, History: catalog.History{Authors: j.authors, IsKept: h.IsKept}}
+	dates := h.Dates.FromCut(j.Cut, j.Ledger.Newest().Time)
+	h.Extras = catalog.Extras{Past: past, History: catalog.History{Authors: j.authors, Dates: dates, IsKept: h.IsKept}}
 	if noted && !adopts && holdsOlderCut(j.Ledger) {
 		h.NotedFrom = &from
 	}

@@ -167,10 +167,11 @@ func (p *partition) commit(entry *store.BatchEntry) {
 	p.sections, p.mustCommit = p.sections[:0], false
 	taken, points := p.take()
 	p.committing, p.checked = started, started
+	record := catalog.Record{Addr: s.Addr, Epoch: p.epoch.Load(), Time: p.table.TakenAt()}
 	p.Unlock()
 	s.groupCommit.load.Count(taken)
 
-	first, end, err := p.append(entry, end, points, p.sections)
+	first, end, err := p.append(entry, record, end, points, p.sections)
 	if err != nil {
 		p.stop(err)
 		return
@@ -214,11 +215,11 @@ func (p *partition) endCommit() {
 }
 
 // append writes one commit, and returns where its first and last records are.
-func (p *partition) append(entry *store.BatchEntry, end store.Pos, points *catalog.BackupPoints, sections []byte) (first, _ store.Pos, err error) {
+func (p *partition) append(entry *store.BatchEntry, record catalog.Record, end store.Pos, points *catalog.BackupPoints, sections []byte) (first, _ store.Pos, err error) {
 	records := 1 + len(sections)/store.MaxRecord // an import or an adoption may take many
 	ctx, cancel := p.set.Env.Timeout(host.StoreTimeout * time.Duration(records))
 	defer cancel()
-	return catalog.AppendCommit(entry.Use(ctx), p.store, p.number, catalog.Record{Addr: p.set.Addr, Epoch: p.epoch.Load()}, end, points, sections)
+	return catalog.AppendCommit(entry.Use(ctx), p.store, p.number, record, end, points, sections)
 }
 
 func (p *partition) tick() {

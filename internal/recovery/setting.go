@@ -24,6 +24,8 @@ type Setting struct {
 	Report       uint32    // changes at random whenever ReportLoss is called; 0 until then
 
 	Gaps map[string]manuscriptlog.Gap // by manuscript; see gaps.go in package partition. Each is forgotten once it is closed, or the recovery ends.
+
+	Lapses []Lapse // of this and all earlier restores and losses; a backup carries them
 }
 
 // Open reports whether the recovery is under way. One that lasts no time is over by every clock, however it was dated.
@@ -45,6 +47,7 @@ func (r Setting) Encode() []byte {
 	w.Uint(uint64(max(0, r.Began.Unix())))
 	w.Uint(uint64(max(0, r.Until.Unix())))
 	w.Uint32(r.Report)
+	writeLapses(&w, r.Lapses)
 	if r.Loss && r.Until.After(r.Began) { // neither that nor the gaps outlast the recovery
 		w.Bool(true)
 		for _, name := range slices.Sorted(maps.Keys(r.Gaps)) {
@@ -76,6 +79,9 @@ func Decode(record []byte) (Setting, error) {
 	setting := Setting{Key: r.Bytes(), ID: r.Uint32(), Began: seconds(), Until: seconds()}
 	if r.Format > wire.OldestVersion {
 		setting.Report = r.Uint32()
+	}
+	if r.Format > 6 {
+		setting.Lapses = readLapses(&r)
 	}
 	setting.Loss = r.More() && r.Bool()
 	for r.More() && r.Err == nil {
@@ -111,6 +117,7 @@ func (r *Setting) BeginAfterLoss(random uint32, now time.Time) {
 		r.Gaps = nil
 	}
 	r.ID, r.Began, r.Until, r.Loss = random|1, now, now.Add(DefaultPeriod), true
+	r.AddLapse(nil, now)
 }
 
 // ReportLoss begins a recovery, for a store that may have lost confirmed writes. Each of its nodes may report the same
@@ -122,6 +129,7 @@ func ReportLoss(ctx context.Context, s store.Store, random uint32, now time.Time
 			r.BeginAfterLoss(random, now)
 		}
 		r.Loss = true
+		r.AddLapse(nil, now)
 		r.Report += random | 1
 		if now.After(r.Began) {
 			r.Began = now

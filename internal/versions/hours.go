@@ -14,19 +14,21 @@ import (
 //
 //	changes    9:10  9:40        11:05  11:20        14:30
 //	versions         └── 9:40 to 11:05  └── 11:20 to 14:30  └── the present text
+//
+// If the clock has gone back over a full hour, a version ends before it begins. Nothing is exact between those two times.
 
 // An hourEnd is a place in a log at which an hour's changes end.
 type hourEnd struct {
 	manuscriptlog.Date
-	until uint64 // the time of the next change
+	next manuscriptlog.Date // of the next change
 }
 
 func (e hourEnd) id() uint64 { return momentID(hourNote, e.Index, e.Time) }
 
 func hourEnds(dates manuscriptlog.Dates, origin uint64) (ends []hourEnd) {
 	for i := 1; i < len(dates); i++ {
-		if last, next := dates[i-1], dates[i]; last.Time/3600 < next.Time/3600 && last.Index > origin {
-			ends = append(ends, hourEnd{last, next.Time})
+		if last, next := dates[i-1], dates[i]; last.Hour() != next.Hour() && next.Time != manuscriptlog.Undated && last.Index > origin {
+			ends = append(ends, hourEnd{last, next})
 		}
 	}
 	return ends
@@ -63,6 +65,15 @@ func (l Log) KeepHours(timeout func() (context.Context, context.CancelFunc), aff
 	return nil
 }
 
+// KeepPresent stores the text at a stored log's end as an hourly version, for a copy that will not have the log. It read so until the given time.
+func (l Log) KeepPresent(ctx context.Context, a manuscriptlog.StoredLog, dates manuscriptlog.Dates, until time.Time, lifetime time.Duration) error {
+	last := manuscriptlog.Date{Index: a.Last(), Time: dates.Last()}
+	end := hourEnd{last, manuscriptlog.Date{Time: max(last.Time, uint64(max(0, until.Unix())))}}
+	replay := replayer{storedLog: a}
+	defer replay.close()
+	return l.Update(ctx, func(s *Set) error { return s.addHour(&replay, end, lifetime) })
+}
+
 func (s *Set) addHour(replay *replayer, end hourEnd, lifetime time.Duration) error {
 	if slices.Contains(s.handled, end.id()) || end.Index < replay.storedLog.Base {
 		return nil
@@ -83,11 +94,14 @@ func (s *Set) addHour(replay *replayer, end hourEnd, lifetime time.Duration) err
 	} else if l := state.Ledger; s.Noted(factErasedOn, l.Branch) && l.Recovery.Open || s.Erasures() > 0 && s.isErasedOnLaterBranch(l) {
 		return nil // the lost log may have deleted some of this text before the erasure
 	}
-	until := time.Unix(int64(end.until), 0).UTC()
+	until := time.Unix(int64(end.next.Time), 0).UTC()
 	// They expire together, at midnight, since each removal writes the log afresh.
 	v := Version{Reason: Hour, Time: until, Until: until, Expires: until.Add(lifetime).Truncate(24 * time.Hour).Add(24 * time.Hour)}
 	if end.Time != manuscriptlog.Undated {
 		v.Time = time.Unix(int64(end.Time), 0).UTC()
+	}
+	if end.next.IsLate {
+		v.Until = v.Time // the next change may have come at once
 	}
 	reading := ReadAnyhow(state.Doc, withinMaxMarkBytes)
 	s.work += workToRead(reading)
