@@ -70,7 +70,7 @@ paths:
                         changed:
                           type: string
                           format: date-time
-                          description: The last edit's time, or up to 40 s later. After a restore or an upgrade it is the last cut's, if any.
+                          description: The last edit's time. If an earlier release or its backup lacks that, it is the last cut's, if any.
                         stored_bytes: { type: integer, description: In its file; the last moments' edits are not counted. }
                         version_bytes: { type: integer, description: What its versions take besides. }
                         erase_time: { type: string, format: date-time, description: "When it leaves the trash for good, at the earliest." }
@@ -178,8 +178,8 @@ paths:
           in: query
           description: |
             The newest text that is kept from that time or before. It needs write access, and gets 409 unless the cluster has `--keep-history`.
-            It is exact on each full hour, to 40 s, and otherwise up to an hour old. `Memento-Datetime` says since when the text read so, and
-            `Stet-Exact` whether it still did. It has no ETag. Before all that is kept, the answer is 404 with the code `not_kept`.
+            It is exact on each full hour, and otherwise up to an hour old. `Memento-Datetime` says since when the text read so, and
+            `Stet-Exact` whether it surely still did. It has no ETag. Before all that is kept, the answer is 404 with the code `not_kept`.
           schema: { type: string, format: date-time }
         - { name: force, in: query, description: "It changes no export, and is taken so that one address serves an import too.", schema: { type: boolean } }
         - { name: suggest, in: query, description: Likewise., schema: { type: boolean } }
@@ -315,7 +315,7 @@ paths:
                         at: { type: integer }
                         text: { type: string }
                         subject: { type: string, description: Of the token with which they were saved. }
-                        time: { type: string, format: date-time, description: "The start of the hour in which they were saved, to 40 s." }
+                        time: { type: string, format: date-time, description: "The start of the hour in which they were saved." }
                         via:
                           enum: [typing, edit, import, merge, undo]
                           description: "`import` covers a copy and a restored version, `merge` is the fallback, and `undo` has brought back text long after its deletion."
