@@ -24,8 +24,8 @@ A restore or a loss adds a *lapse* to the recovery's setting, which backups carr
 when it runs, a book that nobody touches logs nothing, and a version has one span of time, with no room for a hole.
 
 An archive is whole up to a time for each partition, and has no record that an idle one stayed idle. Its books are therefore not called exact from its last change on.
-An old disk does not say how long it was right, so the lapse covers the text that each book had when the loss was reported.
-**That misses a book which is edited on the old disk before anything shows the loss.** It takes a cluster with no archive.
+An old disk does not say how long it was right, so the lapse covers the text that each book had when the loss was reported. If only a laptop shows the loss,
+it covers all since the reporting node started. **That misses a book which is edited on the old disk before another restart, with the loss still unnoticed.** It takes a cluster with no archive.
 
 If the clock goes back, dates are left as they are. Forcing them to rise would let one reading of 2099 stop a book's history for good. The hour gets a version
 that ends before it begins, and nothing between its two times is exact. We first chose the answer among the versions by the latest time. The law

@@ -87,3 +87,6 @@ func NewNode(h *host.Host, cfg Config, c *compactor.Compactor, metrics Metrics) 
 	n.RestartWatch()
 	return n
 }
+
+// Uptime returns how long ago the node started.
+func (n *Node) Uptime() time.Duration { return n.Env.Now() - n.startedAt }

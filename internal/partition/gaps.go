@@ -37,6 +37,7 @@ func (p *partition) setAside(ctx context.Context, m *catalog.Recent, records []s
 			r.BeginAfterLoss(uint32(s.Env.Random()), now)
 		}
 		r.Loss = true
+		r.AddLapse(nil, now)
 		r.AddGap(m.Name, manuscriptlog.Gap{Branch: h.Ledger.Branch, Last: max(m.Last, r.Gaps[m.Name].Last)})
 	})
 }

@@ -38,6 +38,7 @@ func (p *partition) ReportLoss(name, sign string) {
 			_, err = recovery.Change(ctx, p.store, func(r *recovery.Setting) {
 				if r.ID == known {
 					r.BeginAfterLoss(uint32(s.Env.Random()), time.Unix(int64(s.Stamp()), 0))
+					r.WentUnnoticedFor(s.node.Uptime())
 				}
 			})
 		}
