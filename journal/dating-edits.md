@@ -16,6 +16,9 @@ A section is a change if the kind of one of its entries says so, which takes no 
 until they are in the file, and a head lists those of its write. A book at rest has one date, which its head had already. A cut keeps the dates of the entries
 after it; those used to get the time of the last change.
 
+The first build listed a file's earlier dates again after an unfinished write, and the next cut's head was then unreadable. The simulator found that in 3 of 600 seeds.
+Dates that make no sense no longer make a head unreadable.
+
 Heads of format 6 are read as before. Its commits have no time, so their entries get one by which they were surely saved, marked as *late*. The text before a late date is never exact.
 
 ## What is not known

@@ -53,8 +53,8 @@ type Head struct {
 	chunks int // before it, that hold its write
 	inline []byte
 
-	listed         manuscriptlog.Dates // of its write
-	isDatedByWrite bool                // it is of format 6 or earlier, so Changed is the time of a write, up to 40 s after the change
+	listed         []byte // the dates of its write, or nil
+	isDatedByWrite bool   // it is of format 6 or earlier, so Changed is the time of a write, up to 40 s after the change
 }
 
 // The Extras of a snapshot are what the service knows beyond its ledger. It can do without them.
@@ -100,7 +100,7 @@ func decodeHead(b []byte) (h Head, err error) {
 	if flags := h.chunks; flags&isDated != 0 {
 		h.chunks, h.IsKept, h.Changed = flags&^(isDated|keepsHistory|listsDates), flags&keepsHistory != 0, r.Uint()
 		if flags&listsDates != 0 {
-			h.listed = manuscriptlog.ReadDates(&r)
+			h.listed = r.Bytes()
 		}
 	}
 	h.isDatedByWrite = r.Format <= 6
@@ -125,7 +125,7 @@ func (f File) Head(ctx context.Context) (Head, error) {
 	}
 	if isHead(last) {
 		if h, err := decodeHead(last.Data); err != nil || h.Ledger != nil {
-			h.End, h.inline = last.Pos, nil
+			h.End, h.inline, h.listed = last.Pos, nil, nil
 			return h, err
 		}
 	}
@@ -166,7 +166,7 @@ func decodeFile(records []store.Record) (h Head, a manuscriptlog.StoredLog, err 
 			break
 		}
 	}
-	h.End, h.inline = records[len(records)-1].Pos, nil
+	h.End, h.inline, h.listed = records[len(records)-1].Pos, nil, nil
 	if err != nil || records[0].Number > max(h.Start, 1) {
 		return h, a, cmp.Or(err, fmt.Errorf("%w: its start is missing", ErrDamagedFile))
 	}
@@ -246,7 +246,7 @@ func gather(records []store.Record) (Head, error) {
 	return h, nil
 }
 
-// Write adds a stored log that ends where the ledger does. The head's Dates are those of that stored log.
+// Write adds a stored log that ends where the ledger does. Call AddDates first.
 func (f File) Write(ctx context.Context, h Head, a manuscriptlog.StoredLog, ledger *manuscriptlog.Ledger) (_ Head, err error) {
 	if len(a.Snapshot) > 0 {
 		chunk := h.Extras.encode()
@@ -258,7 +258,7 @@ func (f File) Write(ctx context.Context, h Head, a manuscriptlog.StoredLog, ledg
 		}
 	}
 	flags, dates := h.encodeDates(a)
-	h.Extras, h.listed = Extras{History: History{IsKept: h.IsKept}}, nil // a head stays in memory
+	h.Extras = Extras{History: History{IsKept: h.IsKept}} // a head stays in memory
 	inline, chunks := a.Encode(), 0
 	headLedger := ledger.Encode()
 	if h.LedgerBytes = len(headLedger); h.LedgerBytes+len(dates) > maxHeadLedger {
@@ -292,6 +292,9 @@ func (f File) Write(ctx context.Context, h Head, a manuscriptlog.StoredLog, ledg
 
 // encodeDates returns what is added to the number of chunks in the head of a write, and what follows that.
 func (h Head) encodeDates(a manuscriptlog.StoredLog) (flags int, w wire.Writer) {
+	if len(a.Snapshot) == 0 && h.Ledger != nil {
+		h.Dates = h.Dates.After(h.Ledger.Index) // earlier heads have the rest
+	}
 	if h.IsKept {
 		flags |= keepsHistory
 	}
@@ -303,7 +306,9 @@ func (h Head) encodeDates(a manuscriptlog.StoredLog) (flags int, w wire.Writer) 
 		w.Uint(h.Changed)
 	}
 	if flags&listsDates != 0 {
-		h.Dates.Write(&w)
+		var listed wire.Writer
+		h.Dates.Write(&listed)
+		w.Bytes(listed)
 	}
 	return flags, w
 }

@@ -46,9 +46,10 @@ func (h Head) impliesDates(a manuscriptlog.StoredLog) bool {
 
 // noteWrite adds the dates of the next write in a file. The ledger is that of the write before, or nil.
 func (h *History) noteWrite(before *manuscriptlog.Ledger, head Head) {
-	switch {
-	case len(head.listed) > 0:
-		h.Dates = append(h.Dates, head.listed...)
+	r := wire.Reader{Rest: head.listed}
+	switch listed := manuscriptlog.ReadDates(&r); {
+	case r.Done() == nil: // or there are none; unsound dates must not cost the text
+		h.Dates = append(h.Dates, listed...)
 	case len(h.Dates) == 0 || head.isDatedByWrite && before != nil && head.Ledger.HasChangedSince(before):
 		h.Dates = append(h.Dates, manuscriptlog.Date{Index: head.Ledger.Index, Time: head.Changed})
 	}

@@ -56,3 +56,23 @@ func TestEntriesThatAreOnlyInTheLogHaveTheTimesOfTheirCommits(t *testing.T) {
 		}
 	}
 }
+
+// The head is then found by reading the whole file, with all of its dates.
+func TestAWriteAfterAnUnfinishedOneListsOnlyItsOwnDates(t *testing.T) {
+	ctx, f := t.Context(), FileOf(new(store.Memory), "a")
+	var want manuscriptlog.Dates
+	for index := uint64(1); index < 4; index++ {
+		h, err := f.Head(ctx)
+		ledger := manuscriptlog.NewLedger()
+		ledger.Index, want = index, append(want, manuscriptlog.Date{Index: index, Time: index * 3600})
+		h.AddDates(want)
+		h, err2 := f.Write(ctx, h, manuscriptlog.StoredLog{}, ledger)
+		_, err3 := f.store.Append(ctx, f.log, h.End, []byte{kindChunk})
+		if err := errors.Join(err, err2, err3); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if h, _, err := f.Read(ctx); err != nil || !slices.Equal(h.Dates, want) {
+		t.Errorf("the dates are %v (%v)", h.Dates, err)
+	}
+}
