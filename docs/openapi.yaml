@@ -419,7 +419,6 @@ paths:
               schema:
                 type: object
                 properties:
-                  repeated: { type: boolean, description: An earlier call with the same key had made them. The results are that one's. }
                   results:
                     type: array
                     items:

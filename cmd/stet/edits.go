@@ -55,10 +55,14 @@ func edit(r *remote, name, file string, suggest bool) error {
 	} else if list.More() {
 		return fmt.Errorf("%s goes on after its list of edits; give one list", file)
 	}
-	var answer api.Edited
+	var answer struct {
+		api.Edited
+		Repeated bool `json:"repeated,omitempty"`
+	}
 	if err := r.callOnce(http.MethodPost, manuscriptPath(name)+"/edits", body, &answer); err != nil {
 		return err
 	}
+	answer.Repeated = r.answered.Get(api.RepeatedHeader) == "true"
 	return r.print(answer, func(w io.Writer) {
 		for _, result := range answer.Results {
 			fmt.Fprintln(w, strings.TrimSpace(string(result.Status)+" "+result.Suggestion))

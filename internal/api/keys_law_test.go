@@ -72,8 +72,8 @@ func playKeys(t *testing.T, seed uint64) error {
 		story = append(story, fmt.Sprint(i, key))
 		before := times(i)
 		w := s.answerTo(key, fmt.Sprintf(`POST /edits {"edits":[{"suffix":"end%d.","replace":"w%dx "}]}`, i, i))
-		answer := apitest.JSON[api.Edited](w.Body.String())
-		if w.Code != 200 || times(i) != 1 || answer.Repeated != (before == 1) || answer.Repeated != (w.Header().Get(api.RepeatedHeader) == "true") {
+		isRepeat := w.Header().Get(api.RepeatedHeader) == "true"
+		if w.Code != 200 || times(i) != 1 || isRepeat != (before == 1) || w.Body.String() != `{"results":[{"status":"applied"}]}`+"\n" {
 			return fmt.Errorf("after %q, it gets %s, and its word has gone from %d times to %d", story, w.Body, before, times(i))
 		}
 	}

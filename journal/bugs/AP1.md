@@ -7,6 +7,7 @@
 **Cause.** A client kept a key until a call with the same target succeeded, and `trash` and `untrash` had different targets.
 
 **Fix.** Any later write to that book ends the cover, unless it is refused. Calls that were under way together keep theirs. The answer to a repeat has `Stet-Repeated: true`, which the clients and the command pass on.
+A field in an edit's body was tried too, and dropped: a checker that compares a repeat's body with the first took it for another result.
 
 **Cost.** A program that goes on to other writes, and only then repeats a failed one, makes it again.
 
