@@ -47,6 +47,11 @@ func (t *StoredTable) grid() storedGrid {
 	return g
 }
 
+// hasBareRow reports whether spans cover all of some row. That is stored as a single marker, with no id, so no grid has it.
+func (t *StoredTable) hasBareRow() bool {
+	return slices.ContainsFunc(t.blocks, func(b *tableBlock) bool { return b.row == "" && !b.isEnd() })
+}
+
 func cellNamed(cells []Cell, id string) (Cell, bool) {
 	return firstCell(cells, func(c Cell) bool { return c.id == id })
 }
@@ -113,11 +118,14 @@ func (t *StoredTable) RecountSpans(before []*StoredTable) []MarkerChange {
 }
 
 func (t *StoredTable) countSpans(isInDoubt func(was Cell, now int) bool, earlier ...[]*StoredTable) (changes []MarkerChange) {
+	if t.hasBareRow() {
+		return nil
+	}
 	g := t.grid()
 	var sides []storedGrid
 	for _, tables := range earlier {
 		same := slices.DeleteFunc(slices.Clone(tables), func(was *StoredTable) bool { return was.id != t.id })
-		if len(same) != 1 || !same[0].FollowsIDs() {
+		if len(same) != 1 || !same[0].FollowsIDs() || same[0].hasBareRow() {
 			return nil
 		}
 		sides = append(sides, same[0].grid())
