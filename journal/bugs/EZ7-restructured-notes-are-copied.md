@@ -13,3 +13,6 @@ The referee now excuses a letter in a revived note only if that writer had seen 
 Refusing the commands that lift a paragraph out of a note was built too, and taken out: a note is isolating, so in 240 histories no command did.
 
 **Test.** "a note that is put back revives no struck letter" in `web/test/suggestions.test.ts`.
+
+**What stays.** Of 1,000 seeds of one writer's commands, 767 still fails, and is marked so. A note was struck with its words, and later suggested anew, whole; accepting all then keeps words that the writer had deleted.
+That may be what a pasted reference should do. It has not been traced. `make suggestions` also stops at [OL2](OL2-spans-were-counted-without-empty-rows.md)'s rest.

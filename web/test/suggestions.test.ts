@@ -20,6 +20,7 @@ import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index
 import { splitAtMarkers, suggestionsOn } from "../src/suggestions/marks.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { piecesTiedTo } from "./one-action.js";
 import { editAtRandom, Generator, isRegular, pick, seeds, type Random } from "./random.js";
 import { installDOM } from "./schemas.js";
@@ -705,6 +706,10 @@ test("whatever is suggested, rejecting gives the old text and accepting the new"
 test("a note that is put back revives no struck letter", () => suggestAlone([375]));
 
 test("an undone rejection gives a merged cell its rows back", () => suggestAlone([245]));
+
+knownBug.sometimes("EZ7", "seed 767", "a note that is brought back revives no words whose deletion was suggested", () =>
+  suggestAlone([767]),
+);
 
 /** All of a document but how a line break is spelled: its blocks, their attributes, and its text with its marks. */
 function whole(node: Node): string {
