@@ -4,7 +4,7 @@ import json
 import sys
 
 WAITS = "local saved seen seen_live seen_stayed seen_others seen_full lag open catch_up dial"
-FIGURES = """valid saved_per_s cuts lost wrong doubled refused unsynced alarms server_cores store_cores load_cores server_mb
+FIGURES = """valid saved_per_s cuts lost late wrong doubled refused unsynced alarms server_cores store_cores load_cores server_mb
     store_mb store_disk_mb deliveries_per_s writes_per_edit connections stage_s drain_s check_s
     stolen_percent resent_percent machine_cores round_trip_ms"""
 

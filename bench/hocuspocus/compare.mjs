@@ -56,9 +56,9 @@ const systems = {
     const ended = once(cluster, "exit");
     try {
       const r = await lastLine(timeout, "taskset", "-c", `${laptopCores}`, `${flags.stet}lab`, "load", "--quiet", "--presence", "--script", script,
-        "--cluster", join(data, "cluster.json"), "--data", data, "--laptops-per-disk", "1000");
+        "--cluster", join(data, "cluster.json"), "--data", data, "--laptops-per-disk", "1000", "--end-within", "0");
       const { p50, p99, max } = r.seen_ms;
-      return { p50, p99, max, right: r.lost + r.wrong === 0, used: r.server_cores + r.store_cores, driver_late_p99: r.lag_ms.p99 };
+      return { p50, p99, max, right: r.lost + r.late + r.wrong === 0, used: r.server_cores + r.store_cores, driver_late_p99: r.lag_ms.p99 };
     } finally {
       cluster.kill();
       await ended;
