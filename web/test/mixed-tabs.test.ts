@@ -69,3 +69,14 @@ for (const release of readdirSync(join(import.meta.dirname, "../../testdata/tabs
     assert.equal(await last.evaluate("book.text()"), "kept");
   });
 }
+
+test("a new tab says so if an old one will not let go of the database", async () => {
+  const old = await ann.newPage();
+  await old.goto(site);
+  await old.evaluate(`new Promise((opened) => {
+    indexedDB.open("held", 4).onsuccess = ({ target }) => opened(void (globalThis.connection = target.result));
+  })`);
+  await assert.rejects(open(await connectTab(current, "held"), "three"), /earlier version.*close that one/);
+  await old.close();
+  await open(await connectTab(current, "held"), "three");
+});

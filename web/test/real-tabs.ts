@@ -180,8 +180,8 @@ export class RealTab {
   /** Presses Back, and reports whether the browser had kept the page. */
   async back(): Promise<boolean> {
     await this.send("Page.bringToFront");
-    await this.run(() => void setTimeout(() => history.back()));
-    // Chromium may never finish going back to a page that it is dropping just then.
+    // Chromium may never finish going back to a page that it is dropping just then, nor answer the call.
+    this.run(() => void setTimeout(() => history.back())).catch(() => {});
     const stuck = setTimeout(() => void this.send("Page.navigate", { url: this.what.site }).catch(() => {}), 15_000);
     await this.#arrive(this.what.site).finally(() => clearTimeout(stuck));
     const wasKept = await this.connect();

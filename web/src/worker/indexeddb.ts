@@ -21,6 +21,10 @@ const sole = { sole: 1 };
 
 const stores = ["writes", "copies", "sessions", "summaries", "engine"] as const;
 
+/** An earlier release's worker lets go of the database when it loses its locks. But it may be frozen, or have those out of sight. */
+const upgradePatience = 10_000;
+const oldTabIsOpen = "another tab has an earlier version of the application; close that one, and reload this";
+
 const allOf = (name: string) => IDBKeyRange.bound([name, 0], [name, Infinity]);
 
 /**
@@ -51,7 +55,10 @@ export async function openIndexedDB(
   let closed = () => {};
   async function open(): Promise<IDBPDatabase<Schema>> {
     await awake();
-    const opened = await openDB<Schema>(database, generation, {
+    let giveUp: (error: Error) => void;
+    const blocked = new Promise<never>((_, reject) => (giveUp = reject));
+    const opening = openDB<Schema>(database, generation, {
+      blocked: () => setTimeout(() => giveUp(new Error(oldTabIsOpen)), upgradePatience),
       upgrade(db, _from, _to, tx) {
         mayAbort(tx);
         for (const store of stores) if (!db.objectStoreNames.contains(store)) db.createObjectStore(store);
@@ -70,6 +77,10 @@ export async function openIndexedDB(
     }).catch((error) => {
       if (error?.name !== "VersionError") throw error;
       throw new Error("a later version of the application has used this browser; reload this tab");
+    });
+    const opened = await Promise.race([opening, blocked]).catch((error) => {
+      opening.then((late) => late.close()).catch(() => {});
+      throw error;
     });
     if (ending.signal.aborted) opened.close();
     return opened;
