@@ -23,7 +23,7 @@ A clearing of the site's data makes the first false. Ending the worker at each f
 
 - We expected a live worker, with its socket, to make Chromium drop a page in place of keeping it for Back. Chromium 156 kept 135 of 140, with a key typed just before each.
 - The seeded test took the fallback on a sound disk: a page left with a key pending, another tab's engine ended its session, and the page came back. Keeping the sessions of
-  tabs that have gone would keep their books loaded, and make `leave` refuse. So such a page keeps its lock, and is loaded anew.
+  tabs that have gone would keep their books loaded, and make `leave` refuse. So such a page keeps its lock. Chromium kept a lone one all the same, 176 times of 177, and drops it if another tab waits for that lock.
 - We believed that a transaction which is committed in the task that makes it cannot be open in a frozen tab. But Chromium stops a worker in the middle of a task. One seed, which froze
   a tab within milliseconds of a key, blocked the database in 1 of 28 runs on crowded cores, until that tab woke. So the page now warns its worker, and spins for 100 ms. It cannot wait for an
   answer, so a worker that gets no processor for that long can still block others. The tests' driver does wait. Ending the worker would be sure, but is EO2 and EO5.

@@ -133,7 +133,7 @@ export class Tab implements Transport {
 
   /**
    * Another tab's engine ends this one's sessions when its lock goes. Only those could tell which pending edits have been made,
-   * so a page with any keeps the lock, and a browser then loads it anew on Back.
+   * so a page with any keeps the lock, and Chromium then loads it anew if an engine waits for that.
    */
   #hide() {
     this.#leave();
