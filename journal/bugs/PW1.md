@@ -13,8 +13,9 @@ The page holds back closing while any is under way, and a book that she leaves i
 
 **Not taken.** Mapping through ProseMirror's transactions loses the place when a co-editor moves or restyles the paragraph. A placeholder in the text would reach co-editors, and stay if the page died.
 
-**Attacked** by a reviewer, who found three faults in the first fix. While she dragged words, the binding refused to move the selection, and the picture replaced those words (VW1): it now waits for the drag.
+**Attacked** by a reviewer, who found five faults in the first fix. While she dragged words, the binding refused to move the selection, and the picture replaced those words (VW1): it now waits for the drag.
 A selection of cells became one of text, so a pasted table overwrote other cells (VW2): cells are now followed, and if their words have changed the paste goes before the table. And Suggest was taken as it was on arrival (VW3).
+A selected rule became a caret (VW5). An undo did not wait for the paste, and took back the typing before it for good (VW6).
 
 **Left.** A table that is pasted at a cursor in a cell overwrites the cells beside that as they are on its arrival.
 

@@ -45,7 +45,7 @@ const meanwhile: Record<string, [(a: Desk, b: Desk) => Promise<unknown>, string]
   "he moves her paragraph": [
     async (a, b) => {
       await b.page.evaluate(() => doc.move(doc.text().indexOf("\nPlates"), "\nPlates: end.".length, 0));
-      await meet(a, b);
+      await a.waitsFor(/^Plates/);
     },
     "Plates:@! end./Owls called./The mill stood idle.",
   ],
@@ -75,7 +75,7 @@ test("a late picture replaces the words that were selected, unless somebody has 
   for (const words of ["Owls", "mill stood"]) await a.select(words).then(() => pasteFiles(a, 1));
   await a.after("end.");
   await b.after("mill").then(() => b.type("s"));
-  await meet(a, b);
+  await a.waitsFor(/mills/);
   await open();
   await b.reads("▣ called./The ▣mills stood idle./Plates: end.");
 });
@@ -111,7 +111,7 @@ for (const [his, expected] of [
     });
     await paste(a.page, table("wPICTURE x", "y z").replace("PICTURE", picture));
     await b.after(his).then(() => b.type("!"));
-    await meet(a, b);
+    await a.waitsFor(/!/);
     await open();
     await b.reads(`Top./${expected}`);
   });
@@ -127,6 +127,32 @@ test("a paste is suggested if Suggest was on when it was made", async () => {
   await acknowledged(a.page);
   await a.after("end.").then(() => a.type("!"));
   await b.reads("[-Owls-][+A+][+▣+] called./The mill stood idle./Plates: end.!");
+});
+
+test("an undo just after a paste takes back that paste, and not the typing before it", async () => {
+  const [a, b] = await desksWith(book);
+  const open = await slowDisk(a);
+  await a.after("called.").then(() => a.type("!"));
+  await a.after("Plates:");
+  await paste(a.page, `A${picture}`);
+  await a.keys("Control+z");
+  await open();
+  await acknowledged(a.page);
+  await b.reads("Owls called.!/The mill stood idle./Plates: end.");
+  await a.keys("Control+Shift+z");
+  await b.reads("Owls called.!/The mill stood idle./Plates:A▣ end.");
+});
+
+test("a rule stays selected while a picture arrives", async () => {
+  const [a, b] = await desksWith("<p>Plates: one.</p><hr><p>Two.</p>");
+  const open = await slowDisk(a);
+  await a.after("Plates:");
+  await pasteFiles(a, 1);
+  await a.page.evaluate(() => void editor.commands.setNodeSelection(editor.state.doc.firstChild!.nodeSize));
+  await open();
+  await acknowledged(a.page);
+  await a.keys("Backspace");
+  await b.reads("Plates:▣ one./Two.");
 });
 
 test("pictures arrive in a book that she has left meanwhile", async () => {

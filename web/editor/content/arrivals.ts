@@ -2,7 +2,7 @@
 
 import { cellAround, CellSelection, inSameTable } from "@tiptap/pm/tables";
 import type { ResolvedPos } from "prosemirror-model";
-import { Plugin, Selection, TextSelection } from "prosemirror-state";
+import { NodeSelection, Plugin, Selection, TextSelection } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
 import type { Manuscript } from "../../src/browser.js";
 import { followPosition } from "../../src/moves.js";
@@ -35,10 +35,12 @@ class Place {
       offsetAt(view, inText($to, -1)),
     ]);
     this.#selected = this.#words;
+    const isOfBlock = selection instanceof NodeSelection && selection.node.isBlock;
     this.forget = manuscript.on("change", (change) => {
       // A point stays before what is typed there later, and goes after what was asked for earlier. A range takes in neither, but a cell does.
       this.#stretches = this.#stretches.map(([from, to]) => {
-        const stays = isOfCells(selection) ? [true, false] : from === to ? [!arriving, !arriving] : [false, true];
+        const point = !arriving || isOfBlock;
+        const stays = isOfCells(selection) ? [true, false] : from === to || isOfBlock ? [point, point] : [false, true];
         const start = followPosition(change, from, stays[0]);
         return [start, Math.max(start, followPosition(change, to, stays[1]))];
       });
@@ -55,6 +57,9 @@ class Place {
     if (was.$anchor.doc === doc) return was;
     const resolve = (offset: number) => doc.resolve(positionAt(this.view, offset));
     const [[$from, $to], isSame] = [this.#stretches[0].map(resolve), this.#words === this.#selected];
+    // A block without text, such as a rule, is at the offset after its marker.
+    const $node = was instanceof NodeSelection && [$from, $to].find(({ nodeAfter }) => nodeAfter?.eq(was.node));
+    if ($node && isSame) return new NodeSelection($node);
     if (!isOfCells(was)) {
       if (!isSame) return TextSelection.between($from, $from);
       return was.anchor > was.head ? TextSelection.between($to, $from) : TextSelection.between($from, $to);
@@ -119,14 +124,9 @@ export function arrive(
     if (view.editable) place = runAt(place, author, command);
     else manuscript.report("a picture was left out, since the manuscript can no longer be edited");
   };
-  const holdPage = (event: Event) => event.preventDefault();
-  addEventListener("beforeunload", holdPage);
   const done = allArrived(manuscript)
     .then(() => work(put))
     .catch((error) => manuscript.report(`a picture was left out: ${error}`))
-    .finally(() => {
-      place.forget();
-      removeEventListener("beforeunload", holdPage);
-    });
-  underWay.set(manuscript, done);
+    .finally(() => place.forget());
+  underWay.set(manuscript, manuscript.awaitEdit(done));
 }
