@@ -2,7 +2,7 @@ package text
 
 import (
 	"iter"
-	"slices"
+	"sort"
 )
 
 // Reach yields the first and the last name of each stretch that an edit touches, in the stored order. An insertion touches the character
@@ -31,23 +31,24 @@ func (e *Edit) Reach() iter.Seq2[Name, Name] {
 	}
 }
 
-// Paragraphs numbers those that a shelf shows, in the stored order, and says which of them a name is in. Newer text counts as a part of the
-// paragraph that it follows, so edits under any two pins can be compared.
-type Paragraphs struct {
+// A Survey says where a name is among the characters that a shelf shows, in the stored order. What does not show, or is newer, is where the
+// last before it is. So edits under any two pins can be compared.
+type Survey struct {
 	outline *outline
-	markers []uint32     // the ids that start one, ascending
-	newer   []numberPair // from the ids that the edits have inserted, to the id of the shelf's record before them all; ascending
+	shown   numberMap // from ids to positions
+	markers []uint32  // the positions after them, ascending
+	newer   numberMap // from the ids that the edits have inserted, to the id of the shelf's record before them all
 }
 
-// Paragraphs is given the window's edits, and any that would follow.
-func (s *Shelf) Paragraphs(edits []Edit, effort Effort) (*Paragraphs, error) {
+// Survey is given the window's edits, and any that would follow.
+func (s *Shelf) Survey(edits []Edit, effort Effort) (*Survey, error) {
 	o, err := s.outlineAfter(edits, nil, effort)
 	if err != nil {
 		return nil, err
 	}
-	p := &Paragraphs{outline: o}
+	p := &Survey{outline: o}
 	for i := range o.blocks {
-		if err := p.findMarkers(i); err != nil {
+		if err := p.addBlock(i); err != nil {
 			return nil, err
 		}
 	}
@@ -65,7 +66,7 @@ func (s *Shelf) Paragraphs(edits []Edit, effort Effort) (*Paragraphs, error) {
 	return p, nil
 }
 
-func (p *Paragraphs) findMarkers(block int) error {
+func (p *Survey) addBlock(block int) error {
 	content, err := p.outline.shelf.top().wordsOf(wordText, block)
 	if err != nil {
 		return err
@@ -73,13 +74,10 @@ func (p *Paragraphs) findMarkers(block int) error {
 	b := &p.outline.blocks[block]
 	id := b.first
 	for _, was := range b.origins {
-		if s := (strip{died: was.died, fate: was.fate}); s.hasContent() {
-			at := id
-			for _, letter := range string(takeCharacters(&content, was.length)) {
-				if letter == '\n' && !s.hidden() {
-					p.markers = append(p.markers, at)
-				}
-				at++
+		s := strip{died: was.died, fate: was.fate}
+		if s.hasContent() {
+			if letters := takeCharacters(&content, was.length); !s.hidden() {
+				p.addShown(id, was.length, letters)
 			}
 		}
 		id += was.length
@@ -87,8 +85,29 @@ func (p *Paragraphs) findMarkers(block int) error {
 	return nil
 }
 
-// Of returns the paragraph of a name that is used under some cut, if it names anything. That of the edge is 0.
-func (p *Paragraphs) Of(name Name, cut uint32) (paragraph uint32, ok bool) {
+func (p *Survey) addShown(id, n uint32, letters []byte) {
+	pos := p.positionAfter(id)
+	p.shown = appendPair(p.shown, numberPair{uint64(id), uint64(pos), uint64(n)})
+	for _, letter := range string(letters) {
+		if pos++; letter == '\n' {
+			p.markers = append(p.markers, pos)
+		}
+	}
+}
+
+// positionAfter counts the records that show, up to one of the shelf's.
+func (p *Survey) positionAfter(id uint32) uint32 {
+	i := p.shown.after(uint64(id))
+	if i < len(p.shown) && p.shown[i].from <= uint64(id) {
+		return uint32(p.shown[i].to-p.shown[i].from) + id + 1
+	} else if i > 0 {
+		return uint32(p.shown[i-1].to + p.shown[i-1].n)
+	}
+	return 0
+}
+
+// Position returns that after a name which is used under some cut, if it names anything. That of the edge is 0.
+func (p *Survey) Position(name Name, cut uint32) (pos uint32, ok bool) {
 	if name == (Name{}) {
 		return 0, true
 	} else if !p.outline.pins.has(cut) {
@@ -100,8 +119,12 @@ func (p *Paragraphs) Of(name Name, cut uint32) (paragraph uint32, ok bool) {
 	}
 	id := at.id()
 	if id >= p.outline.base {
-		id = uint32(p.newer[numberMap(p.newer).after(uint64(id))].to)
+		id = uint32(p.newer[p.newer.after(uint64(id))].to)
 	}
-	n, _ := slices.BinarySearch(p.markers, id+1)
-	return uint32(n), true
+	return p.positionAfter(id), true
+}
+
+// Block returns how many markers there are before a position.
+func (p *Survey) Block(pos uint32) uint32 {
+	return uint32(sort.Search(len(p.markers), func(i int) bool { return p.markers[i] > pos }))
 }

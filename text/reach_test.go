@@ -9,7 +9,7 @@ import (
 )
 
 // A late writer names characters under the first cut, while the text has since been revised, and had more paragraphs added and taken away.
-func TestAShelfKnowsTheParagraphOfANameUnderAnyPin(t *testing.T) {
+func TestAShelfKnowsThePlaceOfANameUnderAnyPin(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(30) {
 		random, by := rand.New(rand.NewPCG(seed, 1)), text.Author{Replica: 1}
@@ -43,19 +43,20 @@ func TestAShelfKnowsTheParagraphOfANameUnderAnyPin(t *testing.T) {
 		for range 20 {
 			edits = append(edits, get(late.Insert(text.Author{Replica: 2}, 1+random.IntN(late.Len()), "@@"))...)
 		}
-		paragraphs := get(shelf.Paragraphs(edits, effort))
+		survey := get(shelf.Survey(edits, effort))
 		for _, e := range edits {
 			must(doc.Apply(e))
 		}
 		for _, e := range edits {
 			own := text.Name{Stamp: e.Stamp}
 			pos, _ := doc.Locate(text.Anchor{Cut: e.Stamp.Cut, Name: own})
-			if got, ok := paragraphs.Of(own, e.Stamp.Cut); !ok || int(got) != strings.Count(doc.Slice(0, pos).Text(), "\n") {
-				t.Fatalf("at seed %d, what follows %q is said to be in paragraph %d", seed, doc.Slice(0, pos).Text(), got)
+			before := strings.ReplaceAll(doc.Slice(0, pos).Text(), "@", "")
+			if got, ok := survey.Position(own, e.Stamp.Cut); !ok || int(got) != len([]rune(before)) || int(survey.Block(got)) != strings.Count(before, "\n") {
+				t.Fatalf("at seed %d, what follows %q is said to be at %d, in block %d", seed, before, got, survey.Block(got))
 			}
 		}
-		if _, ok := paragraphs.Of(text.Name{Number: 1 << 20}, late.Cut()); ok {
-			t.Error("a name of nothing has a paragraph")
+		if _, ok := survey.Position(text.Name{Number: 1 << 20}, late.Cut()); ok {
+			t.Error("a name of nothing has a place")
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 // touches no owner. A backlog takes about 40 times its size once it is decoded, so it waits for a core as it came.
 //
 // A laptop cannot read edits under another's cold pin while its own are unlogged, so it could not mend where they cross. Such a laptop is
-// left out of the batch, and sent back as in send_back.go. The job has the text, so only those are that have worked in the same paragraphs.
+// left out of the batch, and sent back as in send_back.go. The job has the text, so only those are that have worked in the same places.
 
 // maxBatchBytes is of pushes. A batch takes no more laptops beyond that.
 const maxBatchBytes = 8 << 20
@@ -171,9 +171,9 @@ func newDeed(edits []text.Edit) *deed { return &deed{edits: edits, kinds: crossi
 
 // A surveyor compares deeds. It reads the shelf only when it first has to.
 type surveyor struct {
-	read       func() (*text.Paragraphs, error)
-	paragraphs *text.Paragraphs
-	err        error
+	read   func() (*text.Survey, error)
+	survey *text.Survey
+	err    error
 }
 
 // cross reports whether two do. With onlyInline, it looks at nothing but the content of inline nodes.
@@ -182,16 +182,16 @@ func (v *surveyor) cross(a, b *deed, onlyInline bool) bool {
 		return false
 	}
 	if v.read != nil {
-		v.paragraphs, v.err = v.read()
+		v.survey, v.err = v.read()
 		v.read = nil
 	}
-	if v.paragraphs == nil {
+	if v.survey == nil {
 		return true
 	}
 	for _, d := range [...]*deed{a, b} {
 		if d.footprint == nil {
-			d.footprint = new(crossing.ByParagraphs(d.edits, v.paragraphs))
-			d.ofInline = new(crossing.ByParagraphs(crossing.OnlyInline(d.edits), v.paragraphs))
+			d.footprint = new(crossing.BySurvey(d.edits, v.survey))
+			d.ofInline = new(crossing.BySurvey(crossing.OnlyInline(d.edits), v.survey))
 		}
 	}
 	if onlyInline {
@@ -209,12 +209,12 @@ func (b *batch) judge(a manuscriptlog.StoredLog, memory manuscriptlog.Memory) er
 	if err != nil {
 		return err
 	}
-	v := surveyor{read: func() (*text.Paragraphs, error) {
+	v := surveyor{read: func() (*text.Survey, error) {
 		var all []text.Edit
 		for _, part := range b.parts {
 			all = append(all, part.edits...)
 		}
-		return a.Paragraphs(all, memory)
+		return a.Survey(all, memory)
 	}}
 	var earlier []*deed
 	for i := range b.parts {

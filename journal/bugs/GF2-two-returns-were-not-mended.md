@@ -6,8 +6,8 @@
 
 **Cause.** As [GF1](GF1-two-returns-lost-an-inline-nodes-words.md). Each found both sides in one graft, where most mends cannot tell them apart.
 
-**Fix.** The graft's job finds the paragraphs that each backlog touches, and [leaves out those that cross](../reading-before-pushing.md).
+**Fix.** The graft's job finds the places that each backlog touches, and [leaves out those that cross](../reading-before-pushing.md).
 
-**Cost.** Laptops that have worked in the same paragraphs take turns. The job reads the shelf once more if any might have.
+**Cost.** Laptops that have worked in the same places take turns. The job reads the shelf once more if any might have.
 
-**Tests.** `TestAReturnReadsTheSameHoweverItIsTimed`, `TestOnlyThoseWhoseEditsCrossWaitForAnotherBatch`, `TestAShelfKnowsTheParagraphOfANameUnderAnyPin`.
+**Tests.** `TestAReturnReadsTheSameHoweverItIsTimed`, `TestOnlyThoseWhoseEditsCrossWaitForAnotherBatch`, `TestAShelfKnowsThePlaceOfANameUnderAnyPin`.

@@ -10,17 +10,21 @@ import (
 
 // A Footprint is what some edits do, and where. They must all be under one cut. It keeps nothing of their text.
 type Footprint struct {
-	kinds Kinds
-	cut   uint32
-	scale distance // two whose places do not meet are further apart than this
-
-	isVague   bool // a character that it names may have another name
+	kinds     Kinds
 	all, rich places
+
+	// If it is made from names:
+	cut     uint32
+	isVague bool // a character that it names may have another name
+
+	// If it is made from a survey, these are the blocks that its edits of two kinds are in:
+	isSurveyed     bool
+	added, changed places
 }
 
-// A place is a stretch of the characters that a cut numbers, of one writer's ticks, or of paragraphs.
+// A place is a stretch of the characters that a cut numbers, of one writer's ticks, or of a survey's positions or blocks.
 type place struct {
-	writer   text.Stamp // without a tick; zero for numbers
+	writer   text.Stamp // without a tick; zero for all but ticks
 	from, to uint32     // both included
 }
 
@@ -31,78 +35,87 @@ type places []place
 const margin = 8
 
 // ByNames needs no text. It can place edits only beside others under the same cut.
-func ByNames(edits []text.Edit) Footprint {
-	isVague := false
+func ByNames(edits []text.Edit) (f Footprint) {
 	one := func(name text.Name) place {
-		isVague = isVague || name.Number != 0 && name.Stamp != text.Stamp{}
+		f.isVague = f.isVague || name.Number != 0 && name.Stamp != text.Stamp{}
 		at := max(name.Number, name.Stamp.Tick)
 		name.Stamp.Tick = 0
 		return place{name.Stamp, at, at}
 	}
-	f := footprintOf(edits, touching, func(list places, first, last text.Name, _ uint32) places {
+	f.fill(edits, func(first, last text.Name, _ Kinds) {
 		from, to := one(first), one(last)
 		switch isOpen := last == (text.Name{}) && first != last; {
 		case isOpen && first.Stamp == text.Stamp{}:
-			return append(list, place{from: from.from, to: math.MaxUint32})
+			f.all = append(f.all, place{from: from.from, to: math.MaxUint32})
 		case isOpen:
-			return append(list, from)
+			f.all = append(f.all, from)
 		case from.writer == to.writer && from.from <= to.to:
-			return append(list, place{from.writer, from.from, to.to})
+			f.all = append(f.all, place{from.writer, from.from, to.to})
+		default:
+			f.all = append(f.all, from, to)
 		}
-		return append(list, from, to)
 	})
-	for i, p := range f.rich {
-		f.rich[i].from, f.rich[i].to = p.from-min(p.from, margin), p.to+min(math.MaxUint32-p.to, margin)
-	}
-	f.rich, f.isVague = f.rich.joined(), isVague
 	return f
 }
 
-// ByParagraphs places edits under any cuts. Those in neighbouring paragraphs count as in one block, since a marker belongs to both.
-func ByParagraphs(edits []text.Edit, p *text.Paragraphs) Footprint {
-	return footprintOf(edits, inOneBlock, func(list places, first, last text.Name, cut uint32) places {
-		from, hasFirst := p.Of(first, cut)
-		to, hasLast := p.Of(last, cut)
+// BySurvey places edits under any cuts.
+func BySurvey(edits []text.Edit, s *text.Survey) Footprint {
+	f := Footprint{isSurveyed: true}
+	f.fill(edits, func(first, last text.Name, kinds Kinds) {
+		from, hasFirst := s.Position(first, f.cut)
+		to, hasLast := s.Position(last, f.cut)
 		if !hasFirst || !hasLast {
-			return list // the edit does nothing
+			return // the edit does nothing
 		} else if last == (text.Name{}) && first != last {
-			to = math.MaxUint32 - 1
+			to = math.MaxUint32
 		}
-		return append(list, place{from: min(from, to), to: max(from, to) + 1})
+		from, to = min(from, to), max(from, to)
+		f.all = append(f.all, place{from: from, to: to})
+		if blocks := (place{from: s.Block(from), to: s.Block(to)}); kinds&addsBlock != 0 {
+			f.added = append(f.added, blocks)
+		} else if kinds&changesBlock != 0 {
+			f.changed = append(f.changed, blocks)
+		}
 	})
+	f.added, f.changed = f.added.joined(), f.changed.joined()
+	return f
 }
 
-func footprintOf(edits []text.Edit, scale distance, add func(list places, first, last text.Name, cut uint32) places) Footprint {
-	f := Footprint{scale: scale}
+// fill is given what adds a stretch to all the footprint's places.
+func (f *Footprint) fill(edits []text.Edit, add func(first, last text.Name, kinds Kinds)) {
 	for len(edits) > 0 {
 		n := 1 // a deletion is some edits in a row, of which only one says that it has a marker
 		for edits[0].IsOfDeletion() && n < len(edits) && edits[n].IsOfDeletion() {
 			n++
 		}
 		kinds, before := KindsOf(edits[:n]), len(f.all)
+		f.kinds, f.cut = f.kinds|kinds, edits[0].Stamp.Cut
 		for i := range edits[:n] {
 			for first, last := range edits[i].Reach() {
-				f.all = add(f.all, first, last, edits[i].Stamp.Cut)
+				add(first, last, kinds)
 			}
 		}
-		if kinds&rich != 0 {
-			f.rich = append(f.rich, f.all[before:]...)
+		for i := before; i < len(f.all) && kinds&rich != 0; i++ {
+			p := f.all[i]
+			f.rich = append(f.rich, place{p.writer, p.from - min(p.from, margin), p.to + min(math.MaxUint32-p.to, margin)})
 		}
-		f.kinds, f.cut, edits = f.kinds|kinds, edits[0].Stamp.Cut, edits[n:]
+		edits = edits[n:]
 	}
 	f.all, f.rich = f.all.joined(), f.rich.joined()
-	return f
 }
 
 // Crosses compares two that were made in the same way.
 func (f *Footprint) Crosses(other *Footprint) bool {
-	isPlaced := f.scale == inOneBlock || f.cut == other.cut
-	if isPlaced && (f.rich.meet(other.all) || f.all.meet(other.rich)) {
+	isPlaced := f.isSurveyed || f.cut == other.cut
+	switch {
+	case isPlaced && (f.rich.meet(other.all) || f.all.meet(other.rich)):
 		return true
-	} else if !isPlaced || f.isVague || other.isVague {
+	case f.isSurveyed:
+		return f.added.meet(other.changed) || f.changed.meet(other.added) || f.kinds.crossesFrom(inOneBook, other.kinds)
+	case !isPlaced || f.isVague || other.isVague:
 		return f.kinds.Crosses(other.kinds)
 	}
-	return f.kinds.crossesFrom(f.scale+1, other.kinds)
+	return f.kinds.crossesFrom(inOneBlock, other.kinds)
 }
 
 func compareWriters(a, b text.Stamp) int {

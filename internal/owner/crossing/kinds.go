@@ -34,6 +34,8 @@ const (
 	Count = iota
 	// Any is for edits of which nothing is known.
 	Any Kinds = 1<<Count - 1
+
+	changesBlock = moves | rewraps
 )
 
 // A distance says how far apart two edits can be, and still cross.
@@ -54,7 +56,7 @@ var pairs = [...]struct {
 	{Inline, Inline, touching},
 	{addsBlock, growsFormat, touching},
 	{moves, moves | deletes | corrects, touching},
-	{addsBlock, moves | rewraps, inOneBlock},
+	{addsBlock, changesBlock, inOneBlock},
 	{reshapesTable, reshapesTable | moves | removesBlock, inOneBook},
 	{citesNote, removesBlock, inOneBook},
 }
