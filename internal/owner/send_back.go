@@ -18,13 +18,16 @@ import (
 // A follower is being sent those entries anyway. So its push only waits, until it has answered a Vouch that came after them.
 //
 // A slow laptop could be sent back for ever. So the second time in a row it gets a *claim* on that place, during which pushes that cross its own wait.
+// If that runs out, its link is too slow for co-editors to wait for. From then on it reads once, and is then logged as in unread.go. Only where
+// words are at stake, in an inline node, does it go on claiming, for twice as long each time.
 //
 // This file is for pushes under hot pins, which are placed by their names. batches.go is for those under cold ones.
 
 const (
-	claimFor    = 3        // seconds, at most
-	vouchWithin = 2        // seconds; a follower that takes longer is sent back from then on
-	maxScanned  = 64 << 10 // bytes of unread entries; of more, only the kinds count
+	claimFor     = 3 // seconds, at first
+	longestClaim = 60
+	vouchWithin  = 10       // seconds of silence; a follower that takes longer is sent back from then on
+	maxScanned   = 64 << 10 // bytes of unread entries; of more, only the kinds count
 )
 
 type claims struct {
@@ -43,7 +46,18 @@ type reader struct {
 	vouched  uint64 // the index up to which it has shown that it has read
 
 	asked, until uint64 // the index that its Vouch followed, or 0 if that has yet to be sent; and the end of the wait
-	isTooSlow    bool
+	neverVouches bool
+
+	lapses   uint // of its claims
+	isWaived bool // it is slow, and has read once for all that is in its inbox
+
+	claimsInline bool // under a cold pin, when it is next sent back
+	claimsUntil  uint64
+}
+
+// claimLength returns the seconds that its next claim lasts.
+func (r *reader) claimLength() uint64 {
+	return min(uint64(claimFor)<<min(r.lapses, 8), longestClaim)
 }
 
 // refuseUnread is a Gap, since a laptop that gets one reads before it pushes again, whatever its phase. The pushes that follow get one anyway.
@@ -80,9 +94,16 @@ func (o *Owner) admit(s *Session, p *protocol.Push, now uint64) *protocol.Refusa
 		kinds = crossing.KindsOf(edits)
 	}
 	crosses := o.crossesUnread(s, p, edits, kinds)
-	if crosses && !isImport && cannotReadFirst(o.ledger, p) {
+	switch r := &s.reader; {
+	case !crosses || isImport:
+	case cannotReadFirst(o.ledger, p):
 		o.notePushedUnread(s, view{}, now)
 		crosses = false
+	case r.lapses > 0 && (r.isWaived || r.sentBack == p.Number):
+		r.isWaived, edits = true, crossing.OnlyInline(edits)
+		if crosses = o.crossesUnread(s, p, edits, crossing.KindsOf(edits)); !crosses {
+			o.notePushedUnread(s, view{}, now)
+		}
 	}
 	switch {
 	case !crosses:
@@ -94,7 +115,7 @@ func (o *Owner) admit(s *Session, p *protocol.Push, now uint64) *protocol.Refusa
 		return protocol.Refuse(protocol.Overtaken, "a writer has changed an inline node since this import read the text")
 	case s.reader.sentBack != p.Number:
 	case t.holder == nil:
-		t.holder, t.until = s, now+claimFor
+		t.holder, t.until = s, now+s.reader.claimLength()
 	case t.holder != s:
 		t.line = append(t.line, s)
 		return heldBack
@@ -102,7 +123,7 @@ func (o *Owner) admit(s *Session, p *protocol.Push, now uint64) *protocol.Refusa
 	if s.reader.sentBack = p.Number; t.holder == s {
 		t.place = crossing.ByNames(edits)
 	}
-	if !s.following || p.Detached || s.reader.isTooSlow || slices.ContainsFunc(s.inbox, isHello) {
+	if !s.following || p.Detached || s.reader.neverVouches || slices.ContainsFunc(s.inbox, isHello) {
 		return refuseUnread()
 	}
 	s.reader.asked, s.reader.until, t.reading = 0, now+vouchWithin, append(t.reading, s)
@@ -130,7 +151,7 @@ func (o *Owner) stopReading(s *Session) {
 }
 
 func (o *Owner) mustYield(s *Session, edits []text.Edit, kinds crossing.Kinds) bool {
-	if b := o.returns.batch; b != nil && b.maySetInline && kinds&crossing.Inline != 0 {
+	if kinds&crossing.Inline != 0 && o.returnClaimsInline(o.now) {
 		return true
 	} else if t := &o.claims; t.holder == nil || t.holder == s {
 		return false
@@ -155,7 +176,7 @@ func (o *Owner) crossesUnread(s *Session, p *protocol.Push, edits []text.Edit, k
 	return unread.Each(at, func(_ uint64, e *manuscriptlog.Entry) error {
 		if len(e.Edits) == 0 || e.Replica == p.Entry.Replica || e.Replica == earlier {
 			return nil
-		} else if len(p.Entry.Receipts) > 0 {
+		} else if len(p.Entry.Receipts) > 0 || s.reader.isWaived {
 			e.Edits = crossing.OnlyInline(e.Edits)
 		}
 		if theirs := crossing.ByNames(e.Edits); ours.Crosses(&theirs) {
@@ -180,7 +201,7 @@ func (o *Owner) endClaim(now uint64) {
 	o.stopYielding()
 	t.holder, t.place = nil, crossing.Footprint{}
 	if t.line = slices.DeleteFunc(t.line, (*Session).isClosed); len(t.line) > 0 {
-		t.holder, t.until = t.line[0], now+claimFor
+		t.holder, t.until = t.line[0], now+t.line[0].reader.claimLength()
 		t.line = slices.Delete(t.line, 0, 1)
 		o.woken = append(o.woken, t.holder)
 	}
@@ -194,21 +215,37 @@ func (o *Owner) stopYielding() {
 // watchClaim is Tick's part. A claim that runs out while others wait is charged to its holder, so that nobody can hold them up for long.
 func (o *Owner) watchClaim(now uint64) {
 	t := &o.claims
+	o.now = now // for messages that come before the next Take
 	for _, s := range slices.Clone(t.reading) {
 		if now >= s.reader.until || s.closed {
-			s.reader.isTooSlow, s.reader.sentBack = true, 0
+			s.reader.neverVouches, s.reader.sentBack = true, 0
 			o.stopReading(s)
 		}
+	}
+	if t.holder == nil && !o.returnClaimsInline(now) {
+		o.stopYielding()
 	}
 	if t.holder == nil || !t.holder.closed && now < t.until {
 		return
 	} else if now >= t.until && len(t.yielding)+len(t.line) > 0 {
 		t.holder.Meter.Charge(claimFor * time.Second)
 	}
+	t.holder.reader.lapses++
 	o.endClaim(now)
 }
 
+// returnClaimsInline reports whether changes to inline nodes must wait for some under a cold pin: while the graft of those is made, and from
+// when their laptop has been sent back for one.
+func (o *Owner) returnClaimsInline(now uint64) bool {
+	r := &o.returns
+	return r.batch != nil && r.batch.maySetInline || slices.ContainsFunc(r.called, func(s *Session) bool {
+		return s.reader.claimsInline && (now < s.reader.claimsUntil || slices.Contains(r.held, s))
+	})
+}
+
 // HoldsCrossing reports whether some push under a hot pin waits, or may have to.
-func (o *Owner) HoldsCrossing() bool { return o.claims.holder != nil || len(o.claims.reading) > 0 }
+func (o *Owner) HoldsCrossing() bool {
+	return o.claims.holder != nil || len(o.claims.reading)+len(o.claims.yielding) > 0
+}
 
 func (s *Session) isClosed() bool { return s.closed }

@@ -16,11 +16,7 @@ func TestABusyCoEditorCannotKeepASlowLaptopOutOfAnInlineNode(t *testing.T) {
 	s := newTimedScene(t, timedStories[:1], 1, false, true, false)
 	ben, letters := s.away[0], "abcdefghijkl"
 	s.talk(ben)
-	add := func(m *Manuscript, letter rune) {
-		at := s.passageAt(m, 0)
-		s.ok(nil, patchingAt(1, setting(inlineContent, asEditorsWrite(strings.TrimSuffix(asTree(m.Doc().Range(at, 2)), "|")+string(letter)), 1))(m, at))
-	}
-	add(ben, 'B')
+	s.addToNode(ben, 'B')
 	hasAsked, made := asksOf(ben), ben.Status().Made
 	isSaved := false
 	for _, letter := range letters {
@@ -28,7 +24,7 @@ func TestABusyCoEditorCannotKeepASlowLaptopOutOfAnInlineNode(t *testing.T) {
 		s.store(ben)
 		out := ben.Poll()
 		isSaved = isSaved || ben.Status().Saved >= made
-		add(s.ann, letter)
+		s.addToNode(s.ann, letter)
 		s.talk(s.ann)
 		s.links[ben].Send(out...)
 	}
@@ -49,7 +45,7 @@ func TestAClaimThatIsNeverUsedEnds(t *testing.T) {
 	push := ben.Poll()
 	s.links[ben].Send(push...)
 	s.links[ben].Send(push...)
-	s.Now += 2 // he does not vouch
+	s.Now += 10 // he does not vouch
 	s.Commit()
 
 	s.typeOn(s.ann)
@@ -135,4 +131,70 @@ func TestAShortAbsenceDoesNotWaitForAnotherLaptopsThaw(t *testing.T) {
 	if s.talk(cy); cy.Status().Unsaved > 0 || !s.Owner().UnderWay().Has(owner.Thaw) {
 		t.Errorf("he has %+v, while the jobs under way are %b", cy.Status(), s.Owner().UnderWay())
 	}
+}
+
+// overSlowLink plays two minutes in which Ann acts each second, and Ben's messages take so many seconds each way. It returns when what he has
+// made so far is saved, and for how many seconds of those Ann's edits waited.
+func (s *timedScene) overSlowLink(ben *Manuscript, delay int, act func(second int)) (savedAt, stalled int) {
+	s.links[ben] = s.Connect(true)
+	made, up, down := ben.Status().Made, make([][][]byte, delay), make([][][]byte, delay)
+	for second := range 120 {
+		act(second)
+		s.talk(s.ann)
+		link := s.links[ben]
+		link.Send(up[0]...)
+		s.Now++
+		s.Commit()
+		for _, msg := range down[0] {
+			s.ok(nil, ben.Receive(msg))
+		}
+		s.store(ben)
+		up, down, link.Inbox = append(up[1:], ben.Poll()), append(down[1:], link.Inbox), nil
+		if s.talk(s.ann); s.ann.Status().Unsaved > 0 {
+			stalled++
+		}
+		if ben.Status().Saved >= made {
+			s.hangUp(ben)
+			return second, stalled
+		}
+	}
+	s.Fatalf("he is never saved: %+v", ben.Status())
+	return 0, 0
+}
+
+// Under different cuts, any move may cross any deletion.
+func TestAMoveIsSavedOverASlowLinkWhileACoEditorDeletes(t *testing.T) {
+	t.Parallel()
+	for delay := 1; delay <= 4; delay++ {
+		s := newTimedScene(t, timedStories[3:4], 1, false, true, false)
+		s.change(s.away[0], 0, 1)
+		savedAt, stalled := s.overSlowLink(s.away[0], delay, func(int) { s.ok(s.ann.Delete(s.ann.Doc().Len()-1, 1)) })
+		if savedAt > 10*delay+5 || stalled > 3 {
+			t.Errorf("with %d s each way, he is saved after %d s, and she has waited for %d", delay, savedAt, stalled)
+		}
+	}
+}
+
+func TestAnInlineNodeIsSavedOverASlowLinkWhileACoEditorTypesInIt(t *testing.T) {
+	t.Parallel()
+	for _, isCold := range []bool{false, true} {
+		for delay := 1; delay <= 3; delay++ {
+			s := newTimedScene(t, timedStories[:1], 1, isCold, true, false)
+			s.change(s.away[0], 0, 1)
+			want := ".B|"
+			s.overSlowLink(s.away[0], delay, func(second int) {
+				want += string(rune('一' + second))
+				s.addToNode(s.ann, rune('一'+second))
+			})
+			if got := s.readings()[0]; !strings.Contains(got, want) {
+				t.Errorf("cold: %v, %d s each way: it reads %s", isCold, delay, got)
+			}
+		}
+	}
+}
+
+func (s *timedScene) addToNode(m *Manuscript, letter rune) {
+	at := s.passageAt(m, 0)
+	letters := strings.TrimSuffix(asTree(m.Doc().Range(at, 2)), "|") + string(letter)
+	s.ok(nil, patchingAt(1, setting(inlineContent, asEditorsWrite(letters), 1))(m, at))
 }

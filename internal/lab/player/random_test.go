@@ -58,6 +58,7 @@ type author struct {
 
 	archiveEvery int  // cuts, if there is an archive
 	keyByKey     bool // each letter is an edit of its own, so that the service has keys to join
+	typists      bool // all but the first laptop only type
 }
 
 // newAuthor draws the kinds of trouble that one history will have.
@@ -182,12 +183,12 @@ func (a *author) edit(by string) {
 	d := a.w.devices[by]
 	n := d.Doc().Len()
 	switch k := a.IntN(10); {
-	case a.keyByKey && k < 4:
+	case a.keyByKey && (k < 4 || a.typists && by != "a"):
 		at := a.IntN(n + 1)
 		for i, letter := range []rune(a.text() + a.text()) {
 			a.do(by, "insert", at+i, string(letter))
 		}
-	case n == 0 || k < 4 && n < a.length:
+	case n == 0 || k < 4 && n < a.length || a.typists && by != "a":
 		a.do(by, "insert", a.IntN(n+1), a.text())
 	case a.moves != nil && !a.oneIn(3):
 		a.rearrange(by)

@@ -84,23 +84,31 @@ func (a *author) returnOneStep(turn int) {
 	}
 }
 
+// newReturningAuthor has typists in the 40 seeds that follow each so many others. In so short a text nearly all other edits cross, and then
+// share no graft.
+func newReturningAuthor(seed, others int) *author {
+	a := newColdAuthor(seed, false)
+	a.typists = seed%(others+40) >= others
+	return a
+}
+
 func TestRandomReturnsOfManyLaptopsReadAsTheReplay(t *testing.T) {
-	history := func(seed int) (*world, []step) { return mondays(newColdAuthor(seed, false), false) }
-	playRandom(t, 100, history, graftsTaken, graftsOnUnsent, sharedGrafts, ownGrafts, sentBack, failedGrafts, graftsCutShort)
+	history := func(seed int) (*world, []step) { return mondays(newReturningAuthor(seed, 100), false) }
+	playRandom(t, 140, history, graftsTaken, graftsOnUnsent, sharedGrafts, ownGrafts, sentBack, failedGrafts, graftsCutShort)
 }
 
 func TestRandomRestoresDuringReturnsAreExact(t *testing.T) {
-	history := func(seed int) (*world, []step) { return mondays(newColdAuthor(seed, false), true) }
-	playRandom(t, 60, history, graftsTaken, sharedGrafts, graftsCutShort, thinAdoptions)
+	history := func(seed int) (*world, []step) { return mondays(newReturningAuthor(seed, 60), true) }
+	playRandom(t, 100, history, graftsTaken, sharedGrafts, graftsCutShort, thinAdoptions)
 }
 
 func TestRandomHistoriesThatAreTypedKeyByKey(t *testing.T) {
 	history := func(seed int) (*world, []step) {
-		a := newColdAuthor(seed, false)
+		a := newReturningAuthor(seed, 60)
 		if a.keyByKey = true; seed%3 == 0 {
 			return restoredHistory(a, 1)
 		}
 		return mondays(a, seed%3 == 1)
 	}
-	playRandom(t, 60, history, graftsTaken, sharedGrafts, thinAdoptions)
+	playRandom(t, 100, history, graftsTaken, sharedGrafts, thinAdoptions)
 }
