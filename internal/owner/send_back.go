@@ -60,6 +60,9 @@ func (r *reader) claimLength() uint64 {
 	return min(uint64(claimFor)<<min(r.lapses, 8), longestClaim)
 }
 
+// isBefore reports whether a wait of at most so many seconds has yet to end. It has, if the clock has been set back.
+func isBefore(now, until, seconds uint64) bool { return now < until && until <= now+seconds }
+
 // refuseUnread is a Gap, since a laptop that gets one reads before it pushes again, whatever its phase. The pushes that follow get one anyway.
 func refuseUnread() *protocol.Refusal {
 	return protocol.Refuse(protocol.Gap, "the laptop must first read the edits that cross its own")
@@ -217,7 +220,7 @@ func (o *Owner) watchClaim(now uint64) {
 	t := &o.claims
 	o.now = now // for messages that come before the next Take
 	for _, s := range slices.Clone(t.reading) {
-		if now >= s.reader.until || s.closed {
+		if !isBefore(now, s.reader.until, vouchWithin) || s.closed {
 			s.reader.neverVouches, s.reader.sentBack = true, 0
 			o.stopReading(s)
 		}
@@ -225,7 +228,7 @@ func (o *Owner) watchClaim(now uint64) {
 	if t.holder == nil && !o.returnClaimsInline(now) {
 		o.stopYielding()
 	}
-	if t.holder == nil || !t.holder.closed && now < t.until {
+	if t.holder == nil || !t.holder.closed && isBefore(now, t.until, longestClaim) {
 		return
 	} else if now >= t.until && len(t.yielding)+len(t.line) > 0 {
 		t.holder.Meter.Charge(claimFor * time.Second)
@@ -239,7 +242,7 @@ func (o *Owner) watchClaim(now uint64) {
 func (o *Owner) returnClaimsInline(now uint64) bool {
 	r := &o.returns
 	return r.batch != nil && r.batch.maySetInline || slices.ContainsFunc(r.called, func(s *Session) bool {
-		return s.reader.claimsInline && (now < s.reader.claimsUntil || slices.Contains(r.held, s))
+		return s.reader.claimsInline && (isBefore(now, s.reader.claimsUntil, longestClaim) || slices.Contains(r.held, s))
 	})
 }
 
