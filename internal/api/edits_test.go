@@ -16,6 +16,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
@@ -264,5 +265,21 @@ func TestCallsAreCountedByRouteAndHaveAnID(t *testing.T) {
 		t.Errorf("the metrics are %s", all)
 	} else if w.Header().Get(api.RequestIDHeader) == "" {
 		t.Errorf("the headers are %v", w.Header())
+	}
+}
+
+func TestAVerdictOnOnesOwnStreamSettlesOnlyWhatWasListed(t *testing.T) {
+	knownbug.Open(t, "AP5", "a chunk that was not listed is accepted")
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", content+"markdown", "The fee is END.")
+	backend := s.Laptop(client.Options{})
+	edit := func(e client.Edit, suggests bool) client.EditResult {
+		return apitest.Must(backend.Edit(s.Ctx, "book", []client.Edit{e}, client.EditOptions{Suggest: suggests})).Results[0]
+	}
+	id := edit(client.Replace("", "END", "", "ten"), true).Suggestion
+	listed := apitest.Must(backend.Suggestions(s.Ctx, "book"))[0].ID
+	edit(client.Append(id, 3, " a word"), true)
+	if edit(client.Accept(listed), false).Status == "applied" {
+		t.Error("a chunk that was not listed is accepted")
 	}
 }

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { desksWith, meet, type Deed, type Desk } from "./desk.js";
 import { eventually } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { acknowledged, paste, shows } from "./page.js";
 
 const dot = "iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAYAAAAfFcSJAAAADUlEQVR42mNk+M9QDwADhgGAWjR9awAAAABJRU5ErkJggg==";
@@ -115,6 +116,23 @@ for (const [his, expected] of [
     await open();
     await b.reads(`Top./${expected}`);
   });
+
+knownBug(
+  "PW1",
+  "his word is gone",
+  "a table that arrives late at a cursor spares what he has typed beside it",
+  async () => {
+    const [a, b] = await desksWith("<table><tr><td>one<td>two</table><p>End.</p>");
+    const open = await slowDisk(a);
+    await a.after("one");
+    await paste(a.page, `<table><tr><td>x${picture}<td>y</table>`);
+    await b.after("two").then(() => b.type("his"));
+    await a.waitsFor(/his/);
+    await open();
+    await a.waitsFor(/▣/);
+    assert.match(await a.shown(), /his/, "his word is gone");
+  },
+);
 
 test("a paste is suggested if Suggest was on when it was made", async () => {
   const [a, b] = await desksWith(book);
