@@ -208,7 +208,7 @@ func (d *Disk) commit(db *db, jobs []job) error {
 		if j.m == nil {
 			continue
 		}
-		l := &j.m.log
+		l := j.m.log
 		if j.write.Copy != nil {
 			l.copies = append(l.copies, j.write.Copy)
 		}
@@ -251,7 +251,7 @@ func (d *Disk) commit(db *db, jobs []job) error {
 		if !jobs[i].active {
 			continue
 		}
-		l := &jobs[i].m.log
+		l := jobs[i].m.log
 		if err == nil {
 			d.save(l)
 			l.placed = nil
@@ -286,7 +286,7 @@ func (d *Disk) save(l *manuscriptLog) {
 
 // stage does a job within a transaction. It moves the copies that it stores to kept.
 func (j *job) stage(db *db, kept map[*manuscriptLog][][]byte, room int) error {
-	l, laptop := &j.m.log, j.m.laptop.prefix
+	l, laptop := j.m.log, j.m.laptop.prefix
 	if l.copies != nil {
 		kept[l] = l.copies
 		l.copies = nil
@@ -297,8 +297,9 @@ func (j *job) stage(db *db, kept map[*manuscriptLog][][]byte, room int) error {
 		}
 	}
 	if j.remove {
-		l.staged.tail = nil
-		return errors.Join(db.remove(l.staged), imageTable{db, laptop, j.m.name}.removeAll())
+		gone := l.staged
+		l.staged = logEnd{}
+		return errors.Join(db.remove(gone), imageTable{db, laptop, j.m.name}.removeAll())
 	}
 	if err := (imageTable{db, laptop, j.m.name}).markShown(j.placed, unsentNeeded); err != nil {
 		return err

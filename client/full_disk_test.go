@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -35,6 +36,37 @@ func TestALaptopOpensOnAFullDisk(t *testing.T) {
 			if err := m.WaitAcknowledged(t.Context()); err != nil && !errors.Is(err, ErrDisk) {
 				t.Error(err)
 			}
+		})
+	}
+}
+
+func TestADiscardThatFailedCanBeRepeated(t *testing.T) {
+	for _, disk := range []string{"own", "shared"} {
+		t.Run(disk, func(t *testing.T) {
+			fs := newFaultyFS()
+			l := openOn(t, fs)
+			m := must(l.Manuscript("doc"))
+			check(t, m.Insert(0, "one"), m.WaitAcknowledged(t.Context()), m.Insert(3, " two"), m.WaitAcknowledged(t.Context()))
+			fs.set(func() { fs.full = true })
+			for range 2 {
+				if err := must(l.Manuscript("doc")).Discard(); !errors.Is(err, ErrDisk) || fmt.Sprint(l.Manuscripts()) != "[doc]" {
+					t.Fatalf("on a full disk it gives %v, and the laptop lists %v", err, l.Manuscripts())
+				}
+			}
+			fs.set(func() { fs.full = false })
+			check(t, must(l.Manuscript("doc")).Discard())
+			check(t, l.disk.use(func(db *db) error {
+				rows, err := db.queryInt(`SELECT (SELECT count(*) FROM manuscripts) + (SELECT count(*) FROM writes)`)
+				if rows > 0 || len(l.disk.tails) > 0 {
+					t.Errorf("%d rows and %d tails are left", rows, len(l.disk.tails))
+				}
+				return err
+			}))
+			if names := l.Manuscripts(); len(names) > 0 {
+				t.Errorf("the laptop lists %v", names)
+			}
+			check(t, must(l.Manuscript("doc")).Insert(0, "new"), closeAll(l))
+			shows(t, openOn(t, fs), "doc", "new")
 		})
 	}
 }

@@ -101,8 +101,9 @@ type Laptop struct {
 	taskChanged sync.Cond  // with mu; signals that a task has ended, or that a call which waited for that has begun
 	replica     *replica.Laptop
 	manuscripts map[string]*Manuscript
-	damaged     map[string]damage // those that could not be opened
-	holdsImages bool              // the disk has some, for any manuscript
+	removing    map[string]*Manuscript // those that have been left or discarded, until the disk has deleted them
+	damaged     map[string]damage      // those that could not be opened
+	holdsImages bool                   // the disk has some, for any manuscript
 	closed      bool
 	polled      chan struct{} // if somebody waits for the next poll, which closes it
 
@@ -158,6 +159,7 @@ func Open(dir string, o Options) (*Laptop, error) {
 // Open starts one of the laptops on a shared disk. Each has its own prefix.
 func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 	l := &Laptop{options: o, offline: o.Offline, disk: d, prefix: prefix, manuscripts: map[string]*Manuscript{}}
+	l.removing = map[string]*Manuscript{}
 	l.dialer.Net, l.dialer.Proxy, l.dialer.TLS = o.Dial, http.ProxyFromEnvironment, o.TLS
 	for _, server := range o.Servers {
 		address, err := syncURL(server, o.TLS != nil)
@@ -234,7 +236,7 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 }
 
 func (l *Laptop) open(name string, writes [][]byte, at logEnd) (_ *Manuscript, err error) {
-	m := &Manuscript{laptop: l, name: name, log: manuscriptLog{saved: at}}
+	m := &Manuscript{laptop: l, name: name, log: &manuscriptLog{saved: at}}
 	if l.options.Hooks != nil {
 		m.hooks = l.options.Hooks(name)
 	}
@@ -246,6 +248,11 @@ func (l *Laptop) open(name string, writes [][]byte, at logEnd) (_ *Manuscript, e
 	m.core, err = l.replica.Open(name, writes, options)
 	if err != nil {
 		return nil, err
+	}
+	if old := l.removing[name]; old != nil { // its log may still be on the disk, so this one replaces that
+		m.log = old.log
+		m.core.Rewrite()
+		delete(l.removing, name)
 	}
 	m.doc = m.core.Doc()
 	m.doc.LimitMarksIfCrowded()
@@ -280,6 +287,11 @@ func (l *Laptop) Manuscripts() []string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	names := slices.AppendSeq(slices.Collect(maps.Keys(l.manuscripts)), maps.Keys(l.damaged))
+	for name, m := range l.removing {
+		if m.isOnDisk {
+			names = append(names, name)
+		}
+	}
 	slices.Sort(names)
 	return names
 }

@@ -24,7 +24,7 @@ type Manuscript struct {
 	laptop *Laptop
 	name   string
 	hooks  Hooks
-	log    manuscriptLog // guarded by the Disk; the laptop's lock guards the rest
+	log    *manuscriptLog // guarded by the Disk; the laptop's lock guards the rest
 
 	core *replica.Manuscript
 	doc  *text.Doc // the core's
@@ -39,6 +39,7 @@ type Manuscript struct {
 	leavers      int               // calls of Leave that are waiting
 	discarded    bool              // it is to be removed at once
 	removed      chan error        // nil until it has been left; then holds the outcome of deleting it from the disk
+	isOnDisk     bool              // that outcome was a failure
 
 	images imageState
 	task   taskState
@@ -335,6 +336,8 @@ func (m *Manuscript) Leave(ctx context.Context) error {
 
 // Discard deletes the manuscript from the disk at once, and destroys its unsent edits and images. It is for those that
 // the service will never take. The laptop's pin stays until it expires or is retired.
+//
+// If the disk fails, [Laptop.Manuscripts] goes on listing the name. Get the manuscript again, and discard that.
 func (m *Manuscript) Discard() error {
 	m.laptop.imageMu.Lock() // so that no image is stored after the removal
 	defer m.laptop.imageMu.Unlock()
@@ -418,12 +421,13 @@ func (m *Manuscript) changed() {
 		l.replica.Close(m.name)
 		delete(l.manuscripts, m.name)
 		m.removed = make(chan error, 1)
-		removal := job{m: m, remove: true, done: m.removed, prefix: l.prefix}
+		l.removing[m.name] = m
+		removal := job{m: m, remove: true, done: make(chan error, 1), prefix: l.prefix}
 		if s.Left {
 			removal.leaveRecords = l.replica.LeaveRecords()
 		}
 		l.disk.submit(removal)
-		go l.do(func() {}) // to close its channel
+		go m.finishRemoval(removal.done)
 	}
 	if m.change != nil {
 		close(m.change)
@@ -432,6 +436,19 @@ func (m *Manuscript) changed() {
 	if m.hooks.Status != nil {
 		m.hooks.Status(s)
 	}
+}
+
+// finishRemoval passes on the outcome of deleting the manuscript from the disk. If that has failed, the laptop still holds it.
+func (m *Manuscript) finishRemoval(done <-chan error) {
+	l := m.laptop
+	l.do(func() {}) // to close its channel
+	err := <-done
+	l.mu.Lock()
+	if m.isOnDisk = err != nil; err == nil && l.removing[m.name] == m {
+		delete(l.removing, m.name)
+	}
+	l.mu.Unlock()
+	m.removed <- err
 }
 
 // cutSlots bounds how many cuts are worked on at once. Nothing waits for that work, so most cores are left to keystrokes.
