@@ -120,3 +120,32 @@ test("a reader whose line drops just after its refusal can be promoted", async (
   isDown = false;
   await eventually(() => assert.ok(novel.length > 0 && novel.editable, "it cannot write"), 8000);
 });
+
+test("a downloaded book that is closed can be edited offline after a moment as a reader", async (t) => {
+  const levels = { ann: { novel: "write" } };
+  const server = await new Server().start(...(await startBackend(levels)));
+  await server.api("PUT", "novel", "/content", "Words.", "text/markdown");
+  const network = await Network.to(server);
+  const stet = connect({ url: network.url, token: server.mint("ann", "--ask-hook"), database: newDir() });
+  t.after(() => stet.close().finally(() => server.kill()));
+  await stet.download(["novel"]);
+  const novel = await stet.open("novel");
+  levels.ann.novel = "read";
+  await eventually(() => assert.ok(novel.readOnly && novel.status.state === "saved", "it is no reader"));
+  await novel.close();
+  const pins = async (): Promise<{ laptop: string; expires?: string }[]> =>
+    JSON.parse(await server.api("GET", "novel", "")).pins;
+  const old = (await pins()).map((pin) => pin.laptop);
+  levels.ann.novel = "write";
+  await eventually(async () => {
+    const pin = (await pins()).find((pin) => !old.includes(pin.laptop));
+    assert.ok(pin && !pin.expires, "it has no new pin that lasts");
+  });
+  network.online = false;
+  const again = await stet.open("novel");
+  await eventually(async () => {
+    network.online = !again.editable; // the grant may have been on its way
+    assert.ok(again.editable);
+  });
+  await again.insert(1, "On the train. ");
+});

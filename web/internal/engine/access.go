@@ -38,16 +38,16 @@ func (m *manuscript) fallBackToReading() {
 	}
 	if m.laptop.SetReadOnly(true) {
 		m.staleRefusal = why
-		m.demotedIn = m.engine.Session(m.name)
+		m.wasDemoted, m.demotedIn = true, m.engine.Session(m.name)
 		m.engine.Touch(m.name)
 	}
 }
 
 // askToWriteAgain lets a writer that the service has made a reader ask for a grant once in each later session. The service
 // ends a session when the access hook changes its answer. Nothing can be typed until the grant comes, and a refusal makes it
-// a reader again.
+// a reader again. A closed manuscript asks too, since it may next be opened offline.
 func (m *manuscript) askToWriteAgain() {
-	if m.access.ReadOnly || !m.hasPage() || len(m.onLeft) > 0 {
+	if m.access.ReadOnly || !m.hasPage() && !m.wasDemoted || len(m.onLeft) > 0 {
 		return
 	}
 	if m.laptop.Status().Following && m.engine.Session(m.name) != m.demotedIn && m.laptop.TryWriting() {

@@ -27,6 +27,7 @@ type manuscript struct {
 	onKept       []func(error)     // those who wait until the disk says that its pin is permanent
 	onCaughtUp   []func(error)     // and until the service has answered a new ask
 	staleRefusal *protocol.Refusal // a refusal that was for an earlier token or access, and is no longer reported
+	wasDemoted   bool              // the service has made it a reader since it was loaded
 	demotedIn    uint64            // the Laptop.Session in which the service last made it a reader
 
 	busy         bool // it has a task, and must be left alone
