@@ -20,7 +20,8 @@ type veto struct {
 func (m *Manuscript) editForbidden(e *protocol.Refusal) {
 	switch i := e.Number - m.loggedCount() - 1; {
 	case i >= uint64(len(m.outbox.items)):
-	case m.commentOnly && !m.onlyComments(outboxCheck{logged: int(i)}): // a former writer's edits wait, as they are
+	case m.commentOnly && !m.onlyComments(outboxCheck{logged: int(i)}), m.addsOnly && m.wasFreeToDelete() && protocol.TakesAway(m.Unsent()):
+		// A former writer's edits wait, as they are.
 		m.stop(protocol.Refuse(protocol.Denied, "%s", e.Reason))
 	default:
 		m.veto = &veto{e.Reason, map[text.Key]bool{}}

@@ -1,7 +1,7 @@
 package replica
 
 // The outbox is one queue, so an edit that the owner will never take would hold up all that follow. The laptop finds those as it
-// catches up, sets them aside, and tells its user. The text of a writer who has since lost that right is not among them: it waits.
+// catches up, sets them aside, and tells its user. The edits of a writer who has since lost that right are not among them: they wait.
 
 import (
 	"fmt"
@@ -24,7 +24,19 @@ func (m *Manuscript) hasForbidden(logged int) bool {
 	if m.commentOnly && len(edits) > 0 && (m.state.Ledger.Index == 0 || m.typedUnaware && !m.onlyComments(outboxCheck{logged: logged})) {
 		return true
 	}
-	return m.addsOnly && protocol.TakesAway(edits)
+	return m.addsOnly && !m.wasFreeToDelete() && protocol.TakesAway(edits)
+}
+
+// wasFreeToDelete reports whether the outbox of a laptop that may only add was begun under a writer's grant.
+func (m *Manuscript) wasFreeToDelete() bool {
+	return !m.beganAsAdder && !m.typedUnaware && m.state.Ledger.Index > 0
+}
+
+// noteIfAdder records, after catching up, whether a deletion would be a commenter's. It is not while a former writer's waits.
+func (m *Manuscript) noteIfAdder() {
+	if is := m.addsOnly && !protocol.TakesAway(m.Unsent()); is != m.beganAsAdder {
+		m.beganAsAdder, m.disk.identityChanged = is, true
+	}
 }
 
 // startsWithFirstWords reports whether the first unsent edit is the laptop's first of all, and may have been made in a blank text.

@@ -32,6 +32,9 @@ func TestACommentersTextFromBeforeTheFirstSyncHoldsNothingUp(t *testing.T) {
 
 func TestACommentersDeletionHoldsUpNoLaterRemark(t *testing.T) {
 	s := sceneWith(t, "First.\n")
+	s.restartAsAdder(s.bob)
+	s.bob.link.Close()
+	s.bob = s.open(7, s.bob.disk)
 	told := s.bob.listen()
 	s.bob.link.Close()
 	_, err := s.bob.Delete(0, 7)
@@ -44,6 +47,38 @@ func TestACommentersDeletionHoldsUpNoLaterRemark(t *testing.T) {
 	s.ok(s.sync(s.ann))
 	if got := strings.Fields(s.ann.Doc().Text()); fmt.Sprint(got) != "[First. Later.]" || len(*told) != 1 || (*told)[0].Kind != FellBack {
 		t.Errorf("Ann reads %q, and the commenter is told %v", got, *told)
+	}
+}
+
+// restartAsAdder starts a laptop again from its disk, and syncs it with a token that may only add.
+func (s *scene) restartAsAdder(a *actor) (told *[]Notice) {
+	a.save()
+	a.link.Close()
+	*a = *s.open(uint64(100+len(s.up)), a.disk)
+	a.link.Close()
+	a.link, told = s.service.ConnectAdder(), a.listen()
+	s.ok(s.sync(a))
+	return told
+}
+
+func TestAWritersRewordingWaitsWhileHeMayOnlyAdd(t *testing.T) {
+	s := sceneWith(t, "Pay 500.\nRude.\n")
+	_, err := s.bob.Delete(0, 15)
+	s.ok(err)
+	_, err = s.bob.Insert(0, "Pay 50.\n")
+	s.ok(err)
+	for range 2 {
+		told := s.restartAsAdder(s.bob)
+		s.ok(s.sync(s.ann))
+		if s.ann.Doc().Text() != "Pay 500.\nRude.\n" || s.bob.Doc().Text() != "Pay 50.\n" || s.bob.Status().Refusal == nil || len(*told) != 1 {
+			t.Fatalf("Ann reads %q and Bob %q, with %+v and the notices %v", s.ann.Doc().Text(), s.bob.Doc().Text(), s.bob.Status(), *told)
+		}
+	}
+	s.bob.link.Close()
+	s.ok(s.sync(s.open(7, s.bob.disk)))
+	s.ok(s.sync(s.ann))
+	if got := s.ann.Doc().Text(); got != "Pay 50.\n" {
+		t.Errorf("once he may write again, Ann reads %q", got)
 	}
 }
 

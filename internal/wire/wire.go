@@ -50,15 +50,15 @@ func (w *Writer) Bool(v bool) {
 	}
 }
 
-// Flags writes up to seven booleans as one byte, the first in its lowest bit.
+// Flags writes booleans as one number, the first in its lowest bit. Up to seven take one byte.
 func (w *Writer) Flags(flags ...bool) {
-	var b byte
+	var b uint64
 	for i, set := range flags {
 		if set {
 			b |= 1 << i
 		}
 	}
-	w.Byte(b)
+	w.Uint(b)
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
