@@ -33,7 +33,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Dividing the shelf](dividing-the-shelf.md) | What do a cut and a return touch, and what do blocks cost? | |
 | [Thin laptops](thin-laptops.md) | How does a laptop do without the pins of those that are away, and still stand in for a backup? | |
 | [Thin laptops on a real cluster](thin-laptops-on-a-cluster.md) | Why did a cluster store four times what a replay did, and what else stood between cold pins and the default? | |
-| [Grafts](grafts.md) | How do many long-absent laptops return at once, without their co-editors loading any old pin? | |
+| [Grafts](grafts.md) | How do many long-absent laptops return at once, without their co-editors loading any old pin? | in part, [reading before pushing](reading-before-pushing.md) |
 | [Returns at full size](returns-at-full-size.md) | What holds up 29 or 1,000 returning laptops, and when is a busy book shelved? | |
 | [Attacking returns](attacking-returns.md) | Why did a drop seem to misplace a paragraph, and does the rest hold? | |
 | [Coding a layer](coding-a-layer.md) | What does each guess of the coder gain? | |
@@ -73,7 +73,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | entry | question | replaced by |
 | --- | --- | --- |
 | [The Raft store](raft-store.md) | Why does the owner lead its own Raft group? | |
-| [Sweeping what changed](sweeping-what-changed.md) | How is deleted text erased without rewriting a whole disk? | |
+| [Sweeping what changed](sweeping-what-changed.md) | How is deleted text erased without rewriting a whole disk? | in part, [a middle level](a-middle-level.md) |
 | [Zones and healing](zones-and-healing.md) | How does the store ride out a zone, and a dead or slow node? | in part, [who leads](who-leads.md) |
 | [Who leads](who-leads.md) | When should a partition move, if a store node is slow, hot or overloaded? | |
 | [More replicas](more-replicas.md) | How does `stet serve` become a cluster without a backup? | |
@@ -106,7 +106,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [A flood and a backlog](a-flood-and-a-backlog.md) | Why did an attacked book hold up another tab? | |
 | [Small files](small-files.md) | Why were small imports and exports slower than in 1.0? | |
 | [Browser speed](browser-speed.md) | How does a whole book open and type quickly? | |
-| [Opening at once](opening-at-once.md) | How does a book show its text, and take keys, before the engine has loaded? | |
+| [Opening at once](opening-at-once.md) | How does a book show its text, and take keys, before the engine has loaded? | [opening exactly](opening-exactly.md) |
 | [Blocks](blocks.md) | How is a tree stored as text? | |
 | [Images](images.md) | Where are they stored, and when may they go? | |
 | [Versions](versions.md) | How does anybody go back, if history is discarded? | |
@@ -130,7 +130,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Deleting threads](deleting-threads.md) | How does a service that reads no text protect others' comments? | |
 | [Moving footnotes](moving-footnotes.md) | Do moves remove the rules for pasted notes? | |
 | [One interface to threads](threads-interface.md) | How do Go, a page and HTTP share the rules of comments, and whose name counts? | |
-| [A book's past](a-books-past.md) | How are authors and hourly history kept, if no entry has a time and cuts forget the stamps? | |
+| [A book's past](a-books-past.md) | How are authors and hourly history kept, if no entry has a time and cuts forget the stamps? | in part, [dating edits](dating-edits.md) |
 | [The trash](the-trash.md) | How does a deleted book come back whole, with offline edits, and how is one copied out of a backup? | |
 | [Titles and copies](titles-and-copies.md) | Where does a title live, so that it merges offline and a list loads no text? | |
 | [Anchors that last](lasting-anchors.md) | How does a program find its words again, with no pin? | |
@@ -159,6 +159,19 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The last checks](the-last-checks-of-1.3.md) | What did the audits say after the last fix? |
 | [A second reading](second-reading-of-1.3.md) | What did they break, and which tests became weaker? |
 | [Ranks and referees](second-reading-of-ranks-and-referees.md) | Do the judges of the later fixes hold? |
+
+## The fixes of 1.5
+
+| entry | question |
+| --- | --- |
+| [Reading before pushing](reading-before-pushing.md) | How is no edit saved before its laptop has read what it crosses? |
+| [Fencing tabs](fencing-tabs.md) | What keeps a browser's stale engine from writing? |
+| [Opening exactly](opening-exactly.md) | Why are the preview and early opening gone? |
+| [Dating edits](dating-edits.md) | When was an edit made, and when is the past not exact? |
+| [A second copy](second-copy.md) | How does a default `stet serve` outlast damage to its store? |
+| [A middle level](a-middle-level.md) | How do flushes not grow with what is stored? |
+| [The outside tests](outside-tests-of-1.5.md) | What did testers and second readers try, find and leave? |
+| [Four bugs that were not identified](four-bugs-that-were-not-identified.md) | What were AK5, PY1, DW2 and AK4? |
 
 ## Testing
 
