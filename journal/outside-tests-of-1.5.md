@@ -44,7 +44,7 @@ It upgraded real stores of 1.0 to 1.3 with archives on SeaweedFS, and moved, rek
 
 ### The cluster and returns
 
-- **Found:** [VC1](bugs/VC1-a-slow-member-stopped-erasure-on-sound-nodes.md), erasure that a slow member stopped; and VC2 and VC3, laptops that were sent back for ever. All three came with the fixes.
+- **Found:** [VC1](bugs/VC1-a-slow-member-stopped-erasure-on-sound-nodes.md), erasure that a slow member stopped; and [VC2](bugs/VC2-a-slow-link-never-saved-beside-a-typist.md) and [VC3](bugs/VC3-a-cold-laptop-was-sent-back-for-ever.md), laptops that were sent back for ever. All three came with the fixes.
 - **Held:** 400 MB that 1.4 had written, under churn; hung and stalling disks; presence through faults; about 150,000 edits of old and new laptops, against the replay; and three losses of every disk.
   Three writers in one inline node lost none of 8,000 letters, but that is weak: 1.4 lost only 1 of 982.
 - **Failed:** `stetlab audit --cold` at a low rate, as it waited in vain for more entries. The reader blamed the rate, and did not run it again. `stetlab chaos --cold` lost nothing, but called its timings invalid.
