@@ -34,7 +34,11 @@ func TablePaths(text delta.Delta) iter.Seq2[int, TablePath] {
 }
 
 // Merge returns the mark that has both of two changes to a path, if each is to one part of it, and they are to different ones.
+// The zero TablePath is that of a marker which has gone, or has left its table.
 func (base TablePath) Merge(a, b TablePath) (_ delta.Attribute, ok bool) {
+	if len(base.within) == 0 || len(a.within) == 0 || len(b.within) == 0 {
+		return delta.Attribute{}, false
+	}
 	for _, c := range [][2]TablePath{{a, b}, {b, a}} {
 		outer, inner := c[0], c[1]
 		if !slices.Equal(outer.around, base.around) && slices.Equal(outer.within, base.within) &&

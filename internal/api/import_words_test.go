@@ -41,12 +41,20 @@ func TestAnImportListsAHighlightThatComesWithoutItsThread(t *testing.T) {
 	s.Do(201, s.Admin, "POST", "manuscripts/book/threads", `{"at":1,"quote":"One","text":"For the UK only"}`)
 	commented := s.Do(200, s.Admin, "GET", content+"delta", "")
 	lost := func(name, file string) string {
-		return strings.Join(apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", "manuscripts/"+name+"/content?format=delta&force=true", file)).Lost, "")
+		_, base := s.Export(name)
+		status, answer := s.Import(0, name, "format=delta", file, base)
+		if status != 200 {
+			t.Fatal(status, answer)
+		}
+		return strings.Join(apitest.JSON[api.Imported](answer).Lost, "")
 	}
 	if listed := lost("copy", commented); !strings.Contains(listed, "highlights only") {
 		t.Errorf("the copy's import lists %q", listed)
 	}
-	if listed := lost("copy", commented) + lost("book", `[{"insert":"One colour."}]`) + lost("book", commented); listed != "" {
-		t.Errorf("a highlight that was there, or whose thread is, lists %q", listed)
+	if listed := lost("book", `[{"insert":"\nOne colour."}]`) + lost("book", commented); listed != "" {
+		t.Errorf("a highlight whose thread is there lists %q", listed)
+	}
+	if answer := s.Do(200, s.Admin, "PUT", "manuscripts/new/content?format=delta", commented); strings.Contains(answer, "highlights only") {
+		t.Errorf("a new book has all that its file has, but its import answers %s", answer)
 	}
 }

@@ -66,7 +66,10 @@ func (a *attempt) plan(ctx context.Context) (plan, error) {
 		return p, refuse(http.StatusUnprocessableEntity, problem.TooMuch, "", "if it should, "+withForce,
 			"the import would delete %d of the manuscript's %d characters", deleted, a.current.Len())
 	}
-	if a.Format.HoldsThreads && !a.Suggest && !p.replaces {
+	if p.replaces { // the text is then just the file's, whatever its moves and highlights
+		return p, nil
+	}
+	if a.Format.HoldsThreads && !a.Suggest {
 		if words := convert.RejectsChangedMove(a.current, p.patch); words != "" {
 			return p, refuse(http.StatusPreconditionFailed, problem.Conflict, anyVersion,
 				"nothing was changed: settle that move in the editor, and import the file again; or use --suggest (suggest=true)",
