@@ -381,7 +381,7 @@ paths:
       operationId: edit
       summary: Change words by quoting them, stream a suggestion, or settle some
       description: |
-        All edits are found in one reading of the present text, and saved together. One that does not fit is skipped. No version is kept.
+        All edits are found in one reading of the present text, and saved together. One that does not fit is skipped. Only a large deletion keeps a version.
         A verdict, or a replacement without `suggest`, needs `write`. The body may have 1 MiB and add 1,000 paragraphs, and no U+FFFD, carriage return or null. Its key lasts an hour or 1,000 keys.
       x-level: suggest
       parameters: [$ref: "#/components/parameters/Key"]

@@ -235,7 +235,8 @@ func TestTheFallbackKeepsEveryChangedParagraphOnce(t *testing.T) {
 			kills := 0
 			for seed := range uint64(*fallbacks) {
 				dir := t.TempDir()
-				tr := &trial{service: startService(t), random: rand.New(rand.NewPCG(seed, 0)), name: fmt.Sprint("seed", seed),
+				// A second copy's pin would keep the older backup's cut, and her merge would be exact.
+				tr := &trial{service: startService(t, rig.NoArchive), random: rand.New(rand.NewPCG(seed, 0)), name: fmt.Sprint("seed", seed),
 					ann: filepath.Join(dir, "ann"), ben: filepath.Join(dir, "ben")}
 				tr.use(tr.ben, true, func(_ *client.Laptop, m *client.Manuscript) {
 					for range 20 {

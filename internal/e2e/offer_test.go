@@ -27,9 +27,10 @@ type service struct {
 	token string
 }
 
-func startService(t *testing.T) *service {
+func startService(t *testing.T, flags ...string) *service {
 	s := &service{Rig: newRig(t), t: t}
 	s.node = s.NewLone("serve", "")
+	s.node.Command = append(s.node.Command, flags...)
 	s.start()
 	s.token = strings.TrimSpace(string(must(os.ReadFile(filepath.Join(s.node.Dir, "token")))))
 	return s
