@@ -23,7 +23,7 @@ import (
 )
 
 // The law of the past: whatever is called exact for a full hour is what the book read as then. And it is called exact, unless the
-// log of that hour was lost, or the clock has passed it twice.
+// log of that hour was lost, or the clock has gone back over it or over the next edit.
 
 func (s *datedSite) now() time.Time { return time.Now().Add(time.Duration(s.ahead.Load())) }
 
@@ -81,8 +81,10 @@ func playPast(t *testing.T, seed uint64) error {
 		switch story = append(story, fmt.Sprint(act, " at ", s.hours)); act {
 		case "edit":
 			s.Do(200, s.Admin, "POST", editsPath, fmt.Sprintf(`{"edits":[{"suffix":"END","replace":"w%d "}]}`, step))
-			for hour := s.hours + 1; hour <= now.hour; hour++ {
-				unknown[hour] = true
+			for i, next := range spells[1:] {
+				for hour := min(spells[i].hour, s.hours) + 1; next.hour > s.hours && hour <= next.hour; hour++ {
+					unknown[hour] = true
+				}
 			}
 			now = spell{s.hours, strings.Replace(now.text, "END", fmt.Sprintf("w%d END", step), 1)}
 			spells = append(spells, now)
@@ -192,5 +194,20 @@ func TestACopyFromABackupHasThePastUpToTheBackup(t *testing.T) {
 		if got := s.textAt(s.hour(hour)); got != want {
 			t.Errorf("at hour %d it read %q, not %q", hour, got, want)
 		}
+	}
+}
+
+func TestTheTextBeforeAnEditThatWasDatedAheadIsNotExact(t *testing.T) {
+	t.Parallel()
+	s := startDated(t, keepingAll)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The first draft.")
+	s.leap(25)
+	s.Do(200, s.Admin, "POST", editsPath, `{"edits":[{"quote":"first","replace":"final"}]}`)
+	s.leap(-21)
+	before := s.textAt(s.hour(3))
+	s.Do(200, s.Admin, "POST", editsPath, `{"edits":[{"quote":"final","replace":"last"}]}`)
+	s.leap(48)
+	if after := s.textAt(s.hour(3)); before != "The first draft. false" || after != before {
+		t.Errorf("it read %q, and after another edit %q", before, after)
 	}
 }
