@@ -6,6 +6,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // The disk fills up while the program is not running. The writer starts it, to read her book and go on.
@@ -68,5 +71,47 @@ func TestADiscardThatFailedCanBeRepeated(t *testing.T) {
 			check(t, must(l.Manuscript("doc")).Insert(0, "new"), closeAll(l))
 			shows(t, openOn(t, fs), "doc", "new")
 		})
+	}
+}
+
+func TestAKeyNeedsNoRoomForTheWholeBookAfterAFailedWrite(t *testing.T) {
+	knownbug.Open(t, "CL6", "there is room for the key, but")
+	fs, rng := newFaultyFS(), rand.New(rand.NewPCG(1, 2))
+	l := openOn(t, fs)
+	m, book := must(l.Manuscript("doc")), make([]byte, 500_000)
+	for i := range book {
+		book[i] = 'a' + byte(rng.IntN(26))
+	}
+	check(t, m.Insert(0, string(book)), m.WaitAcknowledged(t.Context()), l.disk.use((*db).checkpoint))
+	used := func() (n int) {
+		for _, f := range fs.files {
+			n += len(f.data)
+		}
+		return n
+	}
+	leave := func(room int) {
+		fs.set(func() {
+			size := used() + room
+			fs.onCall = func() { fs.full = used() >= size }
+			fs.onCall()
+		})
+	}
+	leave(100_000)
+	check(t, m.Insert(0, "x"), m.WaitAcknowledged(t.Context()), l.disk.use((*db).checkpoint))
+
+	leave(0)
+	if check(t, m.Insert(0, "y")); !errors.Is(m.WaitAcknowledged(t.Context()), ErrDisk) {
+		t.Fatal("the full disk has taken a key")
+	}
+	leave(100_000)
+	failedAt := func() uint64 { return locked(m, func() uint64 { return m.failedAt }) }
+	// The next write to fail may have begun before there was room.
+	for last, failures := failedAt(), 0; m.WaitAcknowledged(t.Context()) != nil; time.Sleep(10 * time.Millisecond) {
+		if at := failedAt(); at > last {
+			last, failures = at, failures+1
+		}
+		if failures == 2 {
+			t.Fatal("there is room for the key, but: ", m.Status().DiskError)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { Database } from "../src/database.js";
 import { eventually, fetched, Network, newDir, Server, sleep } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { connect, imageOp, imagePath, run } from "./package.js";
 import { withoutSeals } from "./without-seals.js";
 
@@ -53,6 +54,24 @@ test("edits that are acknowledged after the disk was full survive a restart", { 
   const again = connect(options);
   t.after(() => again.close());
   assert.equal((await again.open("full")).text(), "before during after ");
+});
+
+knownBug("CL4", "the disk has refused a key", "a megabyte is room enough for 400 keys", async (t) => {
+  const options = { url: server.url, token: server.admin, database: newDir() };
+  const { child, until } = run(`
+    const doc = await connect(${JSON.stringify(options)}).open("tight");
+    doc.on("notice", (notice) => console.log("refused: " + JSON.stringify(notice)));
+    await doc.saved();
+    console.log("ready");
+    await new Promise((resolve) => process.stdin.once("data", resolve));
+    for (let i = 0; i < 400; i++) await doc.insert(doc.length, "a");
+    console.log("acknowledged");`);
+  t.after(() => child.kill());
+  await until(/ready/);
+  execFileSync("prlimit", [`--pid=${child.pid}`, `--fsize=${1 << 20}:`]);
+  child.stdin.write("\n");
+  const outcome = await until(/refused|acknowledged/);
+  assert.ok(outcome === "acknowledged", `the disk has refused a key; ${outcome}`);
 });
 
 /** A laptop with an image in a manuscript, all saved. */
