@@ -16,11 +16,14 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import uuid
+from collections.abc import Iterator
 from typing import Any
 
 CORRECTIONS = {"recieve": "receive", "seperate": "separate", "teh": "the"}
 CONTEXT = 32  # characters on each side of a quote
 MAX_EDITS = 64  # in one call
+
+Op = dict[str, Any]  # of a Delta
 
 
 def call(path: str, body: object = None, **query: object) -> bytes:
@@ -40,31 +43,54 @@ def call(path: str, body: object = None, **query: object) -> bytes:
         pause *= 2
 
 
-def chapters(book: str) -> list[tuple[str, str]]:
-    """Returns the title and text of each, after whatever comes before the first heading."""
+def chapters(book: str) -> list[tuple[str, list[Op]]]:
+    """Returns the title and Delta of each, after whatever comes before the first heading."""
     sections = json.loads(call(f"{book}/outline"))["sections"]
     starts = {0: ""} | {s["from"]: s["title"] for s in sections}
     ends = [*list(starts)[1:], 2**31 - 1]
     return [
-        (title, call(f"{book}/content", format="text", **{"from": start, "to": end}).decode())
+        (title, json.loads(call(f"{book}/content", format="delta", **{"from": start, "to": end})))
         for (start, title), end in zip(starts.items(), ends, strict=True)
     ]
 
 
-def proofread(db: sqlite3.Connection, name: str, book: str, text: str) -> None:
-    """Suggests each correction once, so that one which a writer has rejected stays so while its passage does."""
-    edits: list[dict[str, str]] = []
+def standing(ops: list[Op]) -> str:
+    """Returns the text as it is if no suggestion is accepted. The format `text` runs struck and suggested words together."""
+    return "".join(op["insert"] for op in ops if "insertion" not in op.get("attributes", {}))
+
+
+def typos(ops: list[Op]) -> Iterator[tuple[dict[str, str], dict[str, str]]]:
+    """Yields each that no suggestion touches, as it is quoted in the standing text and in the whole."""
+    text, whole = standing(ops), "".join(op["insert"] for op in ops)
+    places: list[int | None] = []  # of each standing character in the whole, unless it is struck
+    at = 0
+    for op in ops:
+        marks, end = op.get("attributes", {}), at + len(op["insert"])
+        if "insertion" not in marks:
+            places += [None if "deletion" in marks else i for i in range(at, end)]
+        at = end
     for typo in re.finditer(rf"\b({'|'.join(CORRECTIONS)})\b", text):
-        start, end = typo.span()
-        edit = {"prefix": text[max(start - CONTEXT, 0) : start], "quote": typo[0], "suffix": text[end : end + CONTEXT]}
-        if not db.execute("SELECT 1 FROM suggested WHERE name = ? AND place = ?", (name, json.dumps(edit))).fetchone():
-            edits.append(edit)
+        start, size = places[typo.start()], len(typo[0])
+        if start is not None and places[typo.start() : typo.end()] == list(range(start, start + size)):
+            yield quote(text, *typo.span()), quote(whole, start, start + size)
+
+
+def quote(text: str, start: int, end: int) -> dict[str, str]:
+    return {"prefix": text[max(start - CONTEXT, 0) : start], "quote": text[start:end], "suffix": text[end : end + CONTEXT]}
+
+
+def proofread(db: sqlite3.Connection, name: str, book: str, ops: list[Op]) -> None:
+    """Suggests each correction once, so that one which a writer has rejected stays so while its passage does."""
+    edits: list[tuple[str, dict[str, str]]] = []
+    for place, edit in typos(ops):
+        if not db.execute("SELECT 1 FROM suggested WHERE name = ? AND place = ?", (name, json.dumps(place))).fetchone():
+            edits.append((json.dumps(place), edit))
     for at in range(0, len(edits), MAX_EDITS):
         some = edits[at : at + MAX_EDITS]
-        answer = call(f"{book}/edits", {"suggest": True, "edits": [e | {"replace": CORRECTIONS[e["quote"]]} for e in some]})
-        for edit, result in zip(some, json.loads(answer)["results"], strict=True):
+        answer = call(f"{book}/edits", {"suggest": True, "edits": [e | {"replace": CORRECTIONS[e["quote"]]} for _, e in some]})
+        for (place, edit), result in zip(some, json.loads(answer)["results"], strict=True):
             if result["status"] == "applied":  # otherwise somebody has changed the passage, and the feed will bring it again
-                db.execute("INSERT INTO suggested VALUES (?, ?)", (name, json.dumps(edit)))
+                db.execute("INSERT INTO suggested VALUES (?, ?)", (name, place))
                 print(f"{name}: suggested {CORRECTIONS[edit['quote']]!r} for {edit['quote']!r}")
 
 
@@ -72,14 +98,14 @@ def take(db: sqlite3.Connection, change: dict[str, Any]) -> None:
     name = change["manuscript"]
     if db.execute("SELECT 1 FROM books WHERE name = ? AND revision >= ?", (name, change["revision"])).fetchone():
         return
-    book = "manuscripts/" + urllib.parse.quote(name, safe="")
+    book = "manuscripts/" + urllib.parse.quote(name, safe="") + ("%09" if name in (".", "..", "/") else "")
     db.execute("DELETE FROM chapters WHERE name = ?", (name,))
     if change["deleted"]:
         db.execute("DELETE FROM suggested WHERE name = ?", (name,))
     try:
-        for title, text in [] if change["deleted"] else chapters(book):
-            db.execute("INSERT INTO chapters VALUES (?, ?, ?)", (name, title, text))
-            proofread(db, name, book, text)
+        for title, ops in [] if change["deleted"] else chapters(book):
+            db.execute("INSERT INTO chapters VALUES (?, ?, ?)", (name, title, standing(ops)))
+            proofread(db, name, book, ops)
     except urllib.error.HTTPError as error:
         if error.code != 404:  # it has been deleted since, which the feed will say
             raise
