@@ -51,6 +51,14 @@ func FileOf(reading versions.Reading, format *convert.Format) *document.Document
 
 // PartOf returns a range of a text for export.
 func PartOf(doc *text.Doc, from, to int, format *convert.Format) (*document.Document, error) {
+	file, err := rangeOf(doc, from, to, format)
+	if err == nil && (format == convert.Markdown || format == convert.HTML) && convert.LacksNotes(file.Text) { // Word's writer lists it
+		file.Lost.Add("footnotes that stand outside this part were left out")
+	}
+	return file, err
+}
+
+func rangeOf(doc *text.Doc, from, to int, format *convert.Format) (*document.Document, error) {
 	if format == convert.Plain {
 		return &document.Document{Text: new(delta.Builder).Insert(doc.TextAt(from, to-from), nil).Delta()}, nil
 	}

@@ -44,6 +44,9 @@ func structureOf(text delta.Delta) structure {
 	return s
 }
 
+// LacksNotes reports whether a text refers to a footnote that it does not have.
+func LacksNotes(text delta.Delta) bool { return len(structureOf(text).dangling) > 0 }
+
 // checkStructure reads a merge's result for what neither side had. It refuses a reference that has lost its footnote, and
 // lists a list or table that has come apart.
 func (s *sides) checkStructure(result delta.Delta) error {
