@@ -134,8 +134,8 @@ type RevertOptions struct {
 type Reverted struct {
 	Inserted, Deleted, Formatted int // characters
 
-	Before  int                     // a version from just before
-	Skipped []struct{ Near string } // the places that were left, since they have been worked on
+	Before  int                             // a version from just before
+	Skipped []struct{ Near, Thread string } // the places that were left, since they have been worked on, and the threads that stay as an import left them
 
 	Written
 }

@@ -652,7 +652,7 @@ paths:
                   formatted: { type: integer }
                   before: { type: integer }
                   repeated: { type: boolean, description: Then `skipped` is empty. }
-                  skipped: { type: array, items: { type: object, properties: { near: { type: string } } } }
+                  skipped: { type: array, items: { type: object, properties: { near: { type: string }, thread: { type: string, description: Set for each thread that the import has changed. Those stay so. } } } }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/manuscripts/{name}/images:

@@ -280,7 +280,11 @@ func revertVersion(r *remote, args []string) error {
 	return r.print(result, func(w io.Writer) {
 		describeRestored(w, args[0], map[bool]string{false: "has", true: "would have"}[dryRun], result.Restored)
 		for _, place := range result.Skipped {
-			fmt.Fprintf(w, "Skipped, since it has been worked on: %q\n", place.Near)
+			if place.Thread != "" {
+				fmt.Fprintf(w, "What the import did to the comment %q, on %q, stays.\n", place.Thread, place.Near)
+			} else {
+				fmt.Fprintf(w, "Skipped, since it has been worked on: %q\n", place.Near)
+			}
 		}
 	})
 }

@@ -71,3 +71,19 @@ func TestARevertNeedsAChangeWhoseResultIsKept(t *testing.T) {
 		t.Errorf("it reads %q", readBook(s).Text())
 	}
 }
+
+func TestARevertListsTheThreadsThatTheImportChanged(t *testing.T) {
+	r := startReview(t, "US?")
+	file := editWordPart(t, r.answer(exportAs(r.Site, "docx"), "Done.", "2027-03-01T10:00:00Z"), "document", "dried", "faded")
+	mustImport(t, r.Site, "format=docx", file, "")
+	r.call(201, "POST", "/b/remarks", `{"id":"x","text":"Later."}`)
+	listed := apitest.JSON[api.Versions](r.Do(200, r.Admin, "GET", "manuscripts/book/versions", "")).Versions
+	id := listed[slices.IndexFunc(listed, func(v api.Version) bool { return v.Reason == versions.Import })].ID
+	for _, dryRun := range []bool{true, false} {
+		done := apitest.Must(r.Laptop(client.Options{}).Revert(r.Ctx, "book", id, client.RevertOptions{DryRun: dryRun}))
+		if got := fmt.Sprint(done.Skipped); got != "[{colour a}]" {
+			t.Errorf("it lists %s", got)
+		}
+	}
+	r.expect("book", "a@5 US? Done.", "b@21 US? Later.")
+}

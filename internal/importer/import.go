@@ -190,7 +190,7 @@ func (a *attempt) editText(ctx context.Context, v *Laptop) (p plan, err error) {
 	}
 	a.result = delta.Compose(a.current, p.patch)
 	if a.resultDigest = a.result.Digest(); len(p.patch) > 0 {
-		if _, err := a.keepBeforeChange(ctx, v, versions.Import, a.resultDigest); err != nil {
+		if _, err := a.keepBeforeChange(ctx, v, versions.Import, a.resultDigest, a.changedThreads(p)...); err != nil {
 			return p, err
 		}
 		if !a.Format.IsBlank(a.current) {

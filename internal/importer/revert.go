@@ -2,11 +2,14 @@ package importer
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/problem"
 	"github.com/stetsync/stet/internal/versions"
@@ -19,41 +22,80 @@ const (
 	factLeft     = "left"     // of a laptop and a digest
 )
 
+// factRemarked is of a laptop and a thread: its import starts, answers, resolves or reopens that.
+const factRemarked = "remarked"
+
 // Reverted says what a revert did.
 type Reverted struct {
 	Restored
 	Skipped []Skipped `json:"skipped"` // none for a repeat
 }
 
-// Skipped is a place that was left as it is, since it has been worked on.
+// Skipped is a place that was left as it is, since it has been worked on, or a thread that stays as an import has left it.
 type Skipped struct {
-	Near string `json:"near"`
+	Near   string `json:"near"`
+	Thread string `json:"thread,omitempty"`
 }
 
-// keepBeforeChange keeps a version of what a laptop has read, and notes the digest of what it is about to make of that.
-func (im *Importer) keepBeforeChange(ctx context.Context, v *Laptop, reason versions.Reason, result string) (versions.Version, error) {
+// keepBeforeChange keeps a version of what a laptop has read, and notes the digest of what it is about to make of that, and
+// the threads that it is about to change.
+func (im *Importer) keepBeforeChange(ctx context.Context, v *Laptop, reason versions.Reason, result string, threads ...string) (versions.Version, error) {
 	return im.keepVersionAnd(ctx, v.request, reason, v.reading.Pack(), v.source(), func(s *versions.Set, kept versions.Version) {
 		s.Note(factPrecedes, kept.ID, v.ID())
 		s.Note(factLeft, v.ID(), result)
+		for _, id := range threads {
+			s.Note(factRemarked, v.ID(), id)
+		}
 	})
+}
+
+// threadsLeft lists the threads that the last change after a version has touched. Remarks are in a log of their own, which a
+// revert does not change. If that cannot be read, the highlights of the text that the change left name them.
+func (im *Importer) threadsLeft(ctx context.Context, r *Request, asked Reverting, l *manuscriptlog.Ledger, after delta.Delta) (left []Skipped, _ error) {
+	var all []document.Thread
+	if r.MayUseThreads(auth.Read) && r.Slot.ThreadsTooHeavy == nil {
+		var err error
+		if all, err = im.ReadThreads(ctx, r); err != nil {
+			return nil, err
+		}
+	} else {
+		for _, id := range slices.Sorted(maps.Keys(document.CommentsIn(after))) {
+			all = append(all, document.Thread{ID: id})
+		}
+	}
+	laptop, _ := changerAfter(asked.Version, asked.Set, l)
+	for _, t := range all {
+		if asked.Set.Noted(factRemarked, laptop, t.ID) {
+			left = append(left, Skipped{Near: t.Quote, Thread: t.ID})
+		}
+	}
+	return left, nil
+}
+
+// changerAfter returns the laptop that made the last change after a version.
+func changerAfter(before int, set *versions.Set, l *manuscriptlog.Ledger) (laptop uint64, found bool) {
+	for _, r := range slices.Backward(l.Receipts) {
+		if set.Noted(factPrecedes, before, r.Laptop) {
+			return r.Laptop, true
+		}
+	}
+	return 0, false
 }
 
 // resultOf returns the text that the last change after a version has left, if that is the present one or any version has it.
 func resultOf(before int, set *versions.Set, l *manuscriptlog.Ledger, present delta.Delta, read func(id int) (delta.Delta, error)) (delta.Delta, error) {
-	for _, r := range slices.Backward(l.Receipts) {
-		if !set.Noted(factPrecedes, before, r.Laptop) {
-			continue
-		} else if set.Noted(factLeft, r.Laptop, present.Digest()) {
-			return present, nil
-		}
-		for _, v := range set.List() {
-			if set.Noted(factLeft, r.Laptop, v.Digest) {
-				return read(v.ID)
-			}
-		}
-		return nil, problem.New(http.StatusConflict, "the text that followed version %d is not kept; restore that version, or passages of it", before)
+	laptop, found := changerAfter(before, set, l)
+	if !found {
+		return nil, problem.New(http.StatusConflict, "version %d precedes no import or restore that is remembered; restore it, or passages of it", before)
+	} else if set.Noted(factLeft, laptop, present.Digest()) {
+		return present, nil
 	}
-	return nil, problem.New(http.StatusConflict, "version %d precedes no import or restore that is remembered; restore it, or passages of it", before)
+	for _, v := range set.List() {
+		if set.Noted(factLeft, laptop, v.Digest) {
+			return read(v.ID)
+		}
+	}
+	return nil, problem.New(http.StatusConflict, "the text that followed version %d is not kept; restore that version, or passages of it", before)
 }
 
 // A Reverting is a request to take back the import or restore that followed a version.
@@ -90,7 +132,11 @@ func (im *Importer) Revert(ctx context.Context, r *Request, asked Reverting) (re
 			return err
 		}
 		for _, near := range skipped {
-			result.Skipped = append(result.Skipped, Skipped{near})
+			result.Skipped = append(result.Skipped, Skipped{Near: near})
+		}
+		left, err := im.threadsLeft(ctx, r, asked, v.Ledger(), after)
+		if result.Skipped = append(result.Skipped, left...); err != nil {
+			return err
 		}
 		reverted := delta.Compose(present, patch)
 		result.Length = reverted.Len()

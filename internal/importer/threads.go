@@ -69,7 +69,8 @@ func (im *Importer) ReadThreads(ctx context.Context, r *Request) ([]document.Thr
 // comments is what an attempt has read of the manuscript's, if its format holds threads.
 type comments struct {
 	threads        []document.Thread
-	threadImports  uint64 // these two are from their ledger
+	threadLedger   *manuscriptlog.Ledger
+	threadImports  uint64 // these two are from that
 	threadErasures uint32
 }
 
@@ -94,7 +95,7 @@ func (a *attempt) matchThreads(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		a.threadImports, a.threadErasures = l.Imports, l.Erasures
+		a.threadLedger, a.threadImports, a.threadErasures = l, l.Imports, l.Erasures
 		if a.origin.Import != nil && file.Version != string(a.from) && hasStored(l, a.origin) {
 			file.Exported = document.DecodeExportedComments(a.origin.Comments) // its sender could not write this into it
 		}
@@ -181,6 +182,14 @@ func (a *attempt) appliedComments() document.ExportedComments {
 // addsRemarks reports whether the import would change what the comments say, were it the first of its file.
 func (a *attempt) addsRemarks(p plan) bool {
 	return a.request.MayUseThreads(auth.Comment) && a.newLines(p, a.threads, nil) != ""
+}
+
+// changedThreads returns the ids of those that storeThreads is to add to.
+func (a *attempt) changedThreads(p plan) []string {
+	if len(a.file.Threads) == 0 || !a.Format.HoldsThreads || !a.request.MayUseThreads(auth.Comment) {
+		return nil
+	}
+	return threads.IDsIn(a.newLines(p, a.threads, a.threadLedger))
 }
 
 // storeThreads adds to the manuscript's comments what the file's have gained since its base. A deletion may overtake it, so it

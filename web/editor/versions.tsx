@@ -226,12 +226,16 @@ function Comparison(props: ComparisonProps) {
     setBusy(true);
     await act(
       call(props, "POST", `/${version.id}/revert`, {}).then(async (response) => {
-        const { skipped } = (await response.json()) as { skipped: { near: string }[] };
+        const left = ((await response.json()) as { skipped: { near: string; thread?: string }[] }).skipped;
+        const skipped = left.filter(({ thread }) => !thread);
+        const threads = left.length - skipped.length;
+        const stays =
+          threads > 0 ? ` What it added to ${plural(threads, "comment")} stays, as does any resolving.` : "";
         onBack();
         const near = skipped.slice(0, 5).map(({ near }) => `“${near}”`);
         return skipped.length > 0
-          ? `The ${followed} has been taken back, but for ${plural(skipped.length, "change")} to words that have been worked on since, near ${near.join(", ")}.`
-          : `The ${followed} has been taken back. Later work is kept.`;
+          ? `The ${followed} has been taken back, but for ${plural(skipped.length, "change")} to words that have been worked on since, near ${near.join(", ")}.${stays}`
+          : `The ${followed} has been taken back. Later work is kept.${stays}`;
       }),
       (said) => said,
     );

@@ -61,8 +61,8 @@ export interface Reverted extends Written {
   formatted: number;
   /** A version from just before. */
   before?: number;
-  /** The places that were left, since they have been worked on. */
-  skipped: { near: string }[];
+  /** The places that were left, since they have been worked on, and the threads that stay as an import has left them. */
+  skipped: { near: string; thread?: string }[];
 }
 
 /** @internal */
