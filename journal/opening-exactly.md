@@ -25,4 +25,15 @@ a second log of edits, outside the database's transactions and its fence. We did
 
 ## What it costs
 
-A long book shows at the moment that its first key could reach the disk before. Under 1.4 its first screen showed after 0.1 to 0.15 s, and that key was stored after 0.9 to 1.7 s.
+`make bench-browser SEED=131`, with 100 keys, Yjs as the only peer, and 1.4 taking its turns as `--before`. It had four cores of a machine whose load was about 95, so trust the ratios.
+The figures include the cost of [storing every page's session](fencing-tabs.md). Openings are the median of three, with the range, in milliseconds.
+
+| | ordinary, 1.4 | now | marked, 1.4 | now |
+| --- | --: | --: | --: | --: |
+| the editor is open | 878 (513 to 1,031) | 1,312 (887 to 1,425) | 1,267 (1,219 to 1,395) | 2,526 (2,021 to 2,669) |
+| the first key is painted | 965 | 1,372 | 1,369 | 2,639 |
+| that key is on the disk | 1,140 | 1,403 | 1,946 | 2,680 |
+| one's own key, p50 | 25 | 24 | 43 | 43 |
+| a co-editor paints a key, p50 | 52 | 60 | 77 | 80 |
+
+Yjs opened in 639 and 4,663. The first text is now the editor; 1.4's drawing came after 94 and 153 on quiet cores. Even the first stored key is later, since the page now builds its editor after the engine has loaded, and not meanwhile.
