@@ -70,7 +70,6 @@ for (const [when, type, method] of [
     await worker.evaluate(
       ([type, method]) => {
         const { prototype } = globalThis[type];
-        IDBTransaction.prototype.commit = () => {}; // after that it would be too late to abort
         const real = Reflect.get(prototype, method);
         Reflect.set(prototype, method, function (this: unknown, ...args: unknown[]) {
           Reflect.set(prototype, method, real);

@@ -37,6 +37,15 @@ function mayAbort<T extends { done: Promise<void> }>(tx: T): T {
   return tx;
 }
 
+/** It comes last in the task, since a transaction that is being committed can no longer be aborted. */
+function commitInThisTask(tx: { commit(): void }) {
+  queueMicrotask(() => {
+    try {
+      tx.commit();
+    } catch {} // it has been aborted, which its requests report
+  });
+}
+
 /**
  * Takes the database for a new engine, whose term is later than the one given. `ending` is aborted once a later engine is found
  * to have it, and nothing is stored from then on.
@@ -94,7 +103,7 @@ export async function openIndexedDB(
     await awake();
     const tx = mayAbort(db.transaction(name));
     const answer = ask(tx.store);
-    tx.commit();
+    commitInThisTask(tx);
     return answer;
   }
 
@@ -179,7 +188,7 @@ export async function openIndexedDB(
               requests.push(tx.objectStore("copies").put(copy, [name, lastCopyTime]));
             }
           }
-          tx.commit();
+          commitInThisTask(tx);
         } catch (error) {
           requests.push(Promise.reject(error));
           tx.abort();
