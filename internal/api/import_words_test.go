@@ -51,6 +51,9 @@ func TestAnImportListsAHighlightThatComesWithoutItsThread(t *testing.T) {
 	if listed := lost("copy", commented); !strings.Contains(listed, "highlights only") {
 		t.Errorf("the copy's import lists %q", listed)
 	}
+	if listed := lost("copy", commented); listed != "" {
+		t.Errorf("a bare highlight that was there already lists %q", listed)
+	}
 	if listed := lost("book", `[{"insert":"\nOne colour."}]`) + lost("book", commented); listed != "" {
 		t.Errorf("a highlight whose thread is there lists %q", listed)
 	}
