@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/internal/metadata"
+	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/text"
 )
 
@@ -47,6 +48,24 @@ func TestACommentersDeletionHoldsUpNoLaterRemark(t *testing.T) {
 	s.ok(s.sync(s.ann))
 	if got := strings.Fields(s.ann.Doc().Text()); fmt.Sprint(got) != "[First. Later.]" || len(*told) != 1 || (*told)[0].Kind != FellBack {
 		t.Errorf("Ann reads %q, and the commenter is told %v", got, *told)
+	}
+}
+
+// Format 6 does not say which role its laptop had.
+func TestADeletionOnAnOlderDiskHoldsUpNoLaterRemark(t *testing.T) {
+	s := sceneWith(t, "First.\n")
+	_, err := s.bob.Delete(0, 7)
+	s.ok(err)
+	_, err = s.bob.Insert(0, "Later.\n")
+	s.ok(err)
+	s.bob.save()
+	for i, write := range s.bob.disk {
+		s.bob.disk[i] = append(wire.Writer{6}, unsummed(write)[1:]...).Sum()
+	}
+	s.restartAsAdder(s.bob)
+	s.ok(s.sync(s.ann))
+	if got := strings.Fields(s.ann.Doc().Text()); fmt.Sprint(got) != "[First. Later.]" {
+		t.Errorf("Ann reads %q", got)
 	}
 }
 

@@ -10,4 +10,6 @@
 
 **Cost.** His comments on that book stop syncing, with the refusal as their error, until he may write again or discards them. The book's own outbox goes on, so a deleted thread has no highlight meanwhile. Sending his own changes as retractions would spare that, and was not tried.
 
-**Tests.** `TestAWritersRewordingWaitsWhileHeMayOnlyAdd`. The deleter in `TestACommentersDeletionHoldsUpNoLaterRemark` was a former writer, and is now a commenter.
+**What is left.** A disk of release 1.4 or earlier does not say which role it had. Until its first sync it counts as a commenter's, since a real commenter's deletion would otherwise wait for ever. So a writer who is demoted between his last sync with 1.4 and his first with 1.5 still meets the bug.
+
+**Tests.** `TestAWritersRewordingWaitsWhileHeMayOnlyAdd` and `TestADeletionOnAnOlderDiskHoldsUpNoLaterRemark`. The deleter in `TestACommentersDeletionHoldsUpNoLaterRemark` was a former writer, and is now a commenter.
