@@ -32,3 +32,6 @@ A clearing of the site's data makes the first false. Ending the worker at each f
 
 **What is left.** A tab that is out of an engine's sight, and frozen with a key pending, has no session when it wakes, and takes the fallback if the text has changed.
 Unsent edits that only a frozen tab had at a clearing end in a copy, if another tab begins anew first. Only Chromium was tried.
+
+**The browser's audit** ran once, on seed 131 at `--rate 40`, on four cores that other tests were also using. It found nothing lost or wrong in 6,618 acknowledged actions of browsers, but its verdict was **failed**:
+one wait for more entries in the log ran out. That was not traced.
