@@ -32,6 +32,8 @@ func TestWhichEditsCrossByTheirNames(t *testing.T) {
 	}{
 		"two typists in one place":       {typing(100, "a"), typing(100, "b"), false, false},
 		"typing and a backspace":         {typing(100, "a"), hiding(100, 1), false, false},
+		"typing in bold":                 {typing(102, "a"), marking("bold", 100, 105), false, false},
+		"two formats of one word":        {marking("link", 100, 105), marking("link", 100, 105), true, false},
 		"one inline node":                {node, node, true, true},
 		"two inline nodes":               {node, marking(blocks.InlineContent, 500, 501), false, true},
 		"a node that has two names":      {byAlias, marking(blocks.InlineContent, 500, 501), true, true},

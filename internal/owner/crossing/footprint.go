@@ -10,8 +10,9 @@ import (
 
 // A Footprint is what some edits do, and where. They must all be under one cut. It keeps nothing of their text.
 type Footprint struct {
-	kinds     Kinds
-	all, rich places
+	kinds           Kinds
+	all, rich       places // the second are not those of mere formats
+	formats, breaks places // the first have a margin, as the rich do
 
 	// If it is made from names:
 	cut     uint32
@@ -95,20 +96,27 @@ func (f *Footprint) fill(edits []text.Edit, add func(first, last text.Name, kind
 				add(first, last, kinds)
 			}
 		}
-		for i := before; i < len(f.all) && kinds&rich != 0; i++ {
-			p := f.all[i]
-			f.rich = append(f.rich, place{p.writer, p.from - min(p.from, margin), p.to + min(math.MaxUint32-p.to, margin)})
+		for _, p := range f.all[before:] {
+			wide := place{p.writer, p.from - min(p.from, margin), p.to + min(math.MaxUint32-p.to, margin)}
+			switch {
+			case isMereFormat(&edits[0]):
+				f.formats = append(f.formats, wide)
+			case kinds&rich != 0:
+				f.rich = append(f.rich, wide)
+			case kinds&addsBlock != 0:
+				f.breaks = append(f.breaks, p)
+			}
 		}
 		edits = edits[n:]
 	}
-	f.all, f.rich = f.all.joined(), f.rich.joined()
+	f.all, f.rich, f.formats, f.breaks = f.all.joined(), f.rich.joined(), f.formats.joined(), f.breaks.joined()
 }
 
 // Crosses compares two that were made in the same way.
 func (f *Footprint) Crosses(other *Footprint) bool {
 	isPlaced := f.isSurveyed || f.cut == other.cut
 	switch {
-	case isPlaced && (f.rich.meet(other.all) || f.all.meet(other.rich)):
+	case isPlaced && (f.disturbs(other) || other.disturbs(f) || f.formats.meet(other.formats)):
 		return true
 	case f.isSurveyed:
 		return f.added.meet(other.changed) || f.changed.meet(other.added) || f.kinds.crossesFrom(inOneBook, other.kinds)
@@ -116,6 +124,10 @@ func (f *Footprint) Crosses(other *Footprint) bool {
 		return f.kinds.Crosses(other.kinds)
 	}
 	return f.kinds.crossesFrom(inOneBlock, other.kinds)
+}
+
+func (f *Footprint) disturbs(other *Footprint) bool {
+	return f.rich.meet(other.all) || f.formats.meet(other.breaks)
 }
 
 func compareWriters(a, b text.Stamp) int {

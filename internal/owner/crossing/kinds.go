@@ -1,7 +1,8 @@
 // Package crossing tells whether two writers' concurrent edits may need a mend, so that the later must read the earlier's before its own are logged.
 // It errs towards yes. The mends themselves are in package replica.
 //
-// Two edits cross if they touch the same place, unless both are plain typing or deleting. Some kinds cross from further away; see pairs.
+// Two edits cross if they touch the same place, unless one is plain typing or deleting, and the other is that too or a mere format.
+// Some kinds cross from further away; see pairs.
 package crossing
 
 import (
@@ -102,6 +103,11 @@ func kindsOfMark(e *text.Edit) Kinds {
 	default:
 		return growsFormat.when(e.Key.Name == "" && !e.Through && text.MayGrow(kind))
 	}
+}
+
+// isMereFormat is true of a mark such as bold, a link or a comment's highlight. Typing and deleting in one need no mend.
+func isMereFormat(e *text.Edit) bool {
+	return e.Kind == text.Mark && e.Key.Type != text.AnchorType && kindsOfMark(e)&^growsFormat == 0
 }
 
 func (k Kinds) when(holds bool) Kinds {
