@@ -13,6 +13,7 @@ type Footprint struct {
 	kinds           Kinds
 	all, rich       places // the second are not those of mere formats
 	formats, breaks places // the first have a margin, as the rich do
+	ownFormats      places // those that cover only what their writer has just typed, and so cannot meet each other
 
 	// If it is made from names:
 	cut     uint32
@@ -99,6 +100,8 @@ func (f *Footprint) fill(edits []text.Edit, add func(first, last text.Name, kind
 		for _, p := range f.all[before:] {
 			wide := place{p.writer, p.from - min(p.from, margin), p.to + min(math.MaxUint32-p.to, margin)}
 			switch {
+			case isMereFormat(&edits[0]) && f.isSurveyed && isOnOwnText(&edits[0], p):
+				f.ownFormats = append(f.ownFormats, wide)
 			case isMereFormat(&edits[0]):
 				f.formats = append(f.formats, wide)
 			case kinds&rich != 0:
@@ -110,6 +113,12 @@ func (f *Footprint) fill(edits []text.Edit, add func(first, last text.Name, kind
 		edits = edits[n:]
 	}
 	f.all, f.rich, f.formats, f.breaks = f.all.joined(), f.rich.joined(), f.formats.joined(), f.breaks.joined()
+	f.ownFormats = f.ownFormats.joined()
+}
+
+// isOnOwnText reports whether a mark starts in its writer's new text, and covers none that a survey counts.
+func isOnOwnText(e *text.Edit, p place) bool {
+	return e.At.Number == 0 && e.At.Stamp.Replica == e.Stamp.Replica && (p.to == p.from || p.to == p.from+1 && !e.Through)
 }
 
 // Crosses compares two that were made in the same way.
@@ -127,7 +136,7 @@ func (f *Footprint) Crosses(other *Footprint) bool {
 }
 
 func (f *Footprint) disturbs(other *Footprint) bool {
-	return f.rich.meet(other.all) || f.formats.meet(other.breaks)
+	return f.rich.meet(other.all) || f.formats.meet(other.breaks) || f.ownFormats.meet(other.breaks) || f.ownFormats.meet(other.formats)
 }
 
 func compareWriters(a, b text.Stamp) int {
