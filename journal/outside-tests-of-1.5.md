@@ -18,7 +18,7 @@ It ran three store nodes and two servers as processes, with ten Go laptops for e
 
 It ran Go, Node and Chromium laptops against one `stet serve`, with changes of access, cut lines, kills and full disks.
 
-- **Found:** [CL1](bugs/CL1.md) and CL3, on remarks after a change of token or level; CL2, a closed book that stays a reader's; and CL4 to CL6, on full disks.
+- **Found:** [CL1](bugs/CL1.md) and CL3, on remarks after a change of token or level; CL2, a closed book that stays a reader's; and CL4 to CL6, on full disks. Each has its page.
 - **Held:** about 3,600 acknowledged words in nine random runs, with none lost. None was doubled, though two runs did not check that. Seven cold returns in the editor equalled the same with no archive.
   So did lost access, for 13 pairs of client and level, and webhooks, with 40 deletions that raced with a new book.
 - **Not tried:** a cluster, Yjs, OIDC, and a disk that fails without being full.
@@ -59,12 +59,24 @@ It upgraded real stores of 1.0 to 1.3 with archives on SeaweedFS, and moved, rek
 - **Changed tests that are weaker:** `storage.test.ts` now writes a recovered remark by hand, so it does not check the shape that a real fallback gives one. Three tests of faults stub `IDBTransaction.commit`, and so miss the shipped path.
   The test of frozen tabs has a bare page where its predecessor had the editor, warns the worker itself, and allows a doubled word after any fallback on a bad disk. Keys during "Opening…" are not judged.
 
+### The late fixes: dates, the trash and tables
+
+- **Found:** VD1, a crash at each start that came with the fix of QQ12, and is fixed; [VD2](bugs/VD2.md) and VD3, after a clock that was ahead; and VD4, in a copy from another service's backup.
+- **Held:** 243 answers about a library of the real 1.4, in place and from its backup and archive, with no threads. Hourly history through kills of three nodes (180 answers), unflushed edits at the upgrade (210), a backup and old disks.
+  The trash through jumps of the clock. 1,760 random crossings in tables lost and doubled no word. VC2's laptop was saved after 11 to 21 s, with round trips of 2 to 4 s.
+- **No verdict:** the trash under a clock that is behind. With a round trip of 6 s, even the control was not saved in a minute.
+- **Not run:** the mends of notes, Word's moves, browsers, 1.4's disks on three nodes, a takeover's latency, CL2, CL3 and CL5. By reading, it found that CL3's fix held up a commenter's laptop of 1.4, which has been mended.
+- **Changed tests:** one check of a repeated import had been dropped, and is back. The law of dates demands exactness for fewer hours once a clock has gone back, as meant.
+  The check that grafts are shared can now be met by typists alone, and the test of the fallback no longer runs with the default of `stet serve`. It read no commit after 5cb436ff.
+
 ## Other runs that did not pass
 
+- The browser's audit failed on one wait for more entries, on four overloaded cores. That was not traced, and no other check broke.
 - An outside audit of the API failed in both of its runs, with no loss or double. One complaint, about a repeat's body, has been mended since. It sends a bare `DELETE` of a version, which now gets 409, and wants 401 where a link now gets 403.
   The feed was over 40 s late, before [edits were dated](dating-edits.md), and one leave was put off by the archive, which was not traced.
 - `make suggestions` stops at [EZ7](bugs/EZ7-restructured-notes-are-copied.md) and [OL2](bugs/OL2-spans-were-counted-without-empty-rows.md). `make sites` missed two limits on p99, on a busy machine.
-- Of 4,800 further seeds of the simulator, one failed, in the state of XH2. Its binary died once of a runtime error (KN148).
+- Of 6,000 further seeds of the simulator, two failed, in the state of XH2, which 1.4 meets too. Its binary died once of a runtime error (KN148).
+- `make trials`, the benchmarks of failover and overload, and the load at full size were not run.
 
 ## Leads
 
