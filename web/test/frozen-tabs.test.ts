@@ -143,6 +143,19 @@ for (const what of ["indexeddb", "all"]) {
   });
 }
 
+test("a clearing in the middle of a commit stops no saving", async (t) => {
+  const { first, clear, agree } = await begin(t);
+  for (let round = 0; round < 5; round++) {
+    await first.run(`globalThis.goesOn = true, globalThis.typed ??= 0, globalThis.typing = (async () => {
+      while (goesOn) await (typed++, book.insert(0, "x").catch(() => {}));
+    })(), undefined`);
+    await clear("indexeddb");
+    await first.run("goesOn = false");
+    await agree(first);
+  }
+  assert.equal(await agree(first), `${"x".repeat(Number(await first.run("typed")))}It rained.`);
+});
+
 test("tabs from before and after a clearing share one engine, and each can take it over", async (t) => {
   const { first, open, network, clear, agree } = await begin(t);
   await clear("all");

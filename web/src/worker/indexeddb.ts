@@ -62,6 +62,13 @@ export async function openIndexedDB(
   /** Set once a commit has failed, or the browser has closed the connection, as it does when a site's data is cleared. */
   let unchecked = false;
   let closed = () => {};
+  /** A transaction that is being committed when Chromium closes its connection may never end. These give up on such. */
+  const underWay = new Set<(error: Error) => void>();
+  const unlessClosed = <T>(answer: Promise<T>) =>
+    new Promise<T>((resolve, reject) => {
+      underWay.add(reject);
+      void answer.then(resolve, reject).finally(() => underWay.delete(reject));
+    });
   async function open(): Promise<IDBPDatabase<Schema>> {
     await awake();
     let giveUp: (error: Error) => void;
@@ -81,6 +88,8 @@ export async function openIndexedDB(
       blocking: (_, version) => version !== null && ending.abort(),
       terminated() {
         unchecked = true;
+        for (const giveUp of underWay) giveUp(new DOMException("the browser has closed the database", "AbortError"));
+        underWay.clear();
         closed();
       },
     }).catch((error) => {
@@ -104,7 +113,7 @@ export async function openIndexedDB(
     const tx = mayAbort(db.transaction(name));
     const answer = ask(tx.store);
     commitInThisTask(tx);
-    return answer;
+    return unlessClosed(answer);
   }
 
   /** It is unset once this engine has replaced that record, which a full disk puts off. */
@@ -193,7 +202,7 @@ export async function openIndexedDB(
           requests.push(Promise.reject(error));
           tx.abort();
         }
-        await Promise.all(requests);
+        await unlessClosed(Promise.all(requests));
       } catch (error) {
         unchecked = true;
         throw error;
