@@ -11,3 +11,7 @@
 **Cost.** One more small write in each commit. When such an engine's tab goes, the other takes up to 3 s to notice.
 
 **Test.** `web/test/frozen-tabs.test.ts`, "tabs from before and after a clearing…" and the seeded test; `web/test/tabs.test.ts`, "an engine that has heard nothing of its successor…".
+
+**A hang in the first fix** showed when this case was run again: in 3 of 5 runs on a busy machine, and 8 of 8 of a shorter copy, the new tab never opened. If the data is cleared while a transaction is being committed,
+Chromium closes the connection, and never ends that transaction. The engine's queue for the disk waited for it for ever. Now each wait ends when its connection is closed, and all 8 open.
+The test is "a clearing in the middle of a commit stops no saving".
