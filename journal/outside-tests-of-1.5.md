@@ -92,3 +92,15 @@ Each was seen once or twice, or comes from reading.
 | repeats | Both clients drop a key at 503 `not_archived`, so a repeat can trash again what another admin has brought back. In JavaScript, a write that never left ends the cover of an earlier lost one. |
 | the editor | Two engines may get one term if the stored one is ahead of the clock. A pattern such as `\W+` can strip an accent. Late pictures split typing into small steps of undo. Late pastes at a gap cursor, over Ctrl+A or at a signing out were not tried. |
 | versions | An import that replaces a bullet with an unrelated one keeps its id, so restoring it removes the new words. |
+
+## The cases and the suite, run again at the end
+
+- Of the 203 cases of earlier fixes, 202 pass. GR15 could not be judged, since it deletes versions without `Stet-Path`.
+- Of the 64 cases of the browser, the past, files and returns, 63 pass, and GF3 is open. Two of them had no verdict in the first run, on a machine with a load of over 100.
+  LM6 ran out of time, and passed on a quieter one. EO1 had met [a real hang](bugs/EO1-two-engines-after-a-clearing.md), which its fixer's runs had not.
+- The first full run of the suite failed three jobs, each through one of the new fixes. A coverage check of the player no longer saw a joint graft, and an import from Yjs listed a loss that was none.
+  And with a second copy, the fallback's test had an exact merge, and so no fallback. It now runs without one, as it did before.
+- The new Go tests, and 16 new or changed files of the web tests, passed 20 times each.
+- With its corrected referee, [the test of concurrent suggestions](bugs/GC2.md) passed 484 more runs of seed 0 under load.
+- `experiments/dead-arrays` names no function in any of the three builds, nor in the simulator's tests.
+- Nothing was run on separate machines, and nothing was timed on a quiet one.
