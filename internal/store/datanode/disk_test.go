@@ -200,9 +200,19 @@ func TestLoneNode(t *testing.T) {
 	must(n.Client().Last(patient(t), models[0].log))
 	time.Sleep(1500 * time.Millisecond) // until it has nothing more to write
 	crashed := t.TempDir()
-	var failed error
-	atRest(cfg.Dir, func() { failed = errors.Join(os.RemoveAll(crashed), os.CopyFS(crashed, os.DirFS(cfg.Dir))) })
-	must(0, failed)
+	// A copy that a write falls into can have its count without its record, which no crash leaves.
+	counts := func(dir string) (all string) {
+		for _, file := range must(filepath.Glob(filepath.Join(dir, liveDir, "*.count"))) {
+			all += string(must(os.ReadFile(file)))
+		}
+		return all
+	}
+	for before := ""; before == "" || before != counts(crashed); {
+		before = counts(cfg.Dir)
+		var failed error
+		atRest(cfg.Dir, func() { failed = errors.Join(os.RemoveAll(crashed), os.CopyFS(crashed, os.DirFS(cfg.Dir))) })
+		must(0, failed)
+	}
 	cfg.Dir = crashed
 	path, _ := locateIn(cfg.Dir, writeAheadLog, models[0].records[102].Data)
 	flipped := t.TempDir()
