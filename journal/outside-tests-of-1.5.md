@@ -105,4 +105,4 @@ Each was seen once or twice, or comes from reading.
 - `experiments/dead-arrays` names no function in any of the three builds, nor in the simulator's tests.
 - Nothing was run on separate machines, and nothing was timed on a quiet one.
 - A later full run failed `TestLoneNode`, which copies a running node's files 1.5 s after its last write, to stand for a crash. An idle node writes again at 1.2, 1.3, 1.4 and 1.5 s.
-  The copy had the count of a write without its record, which no crash leaves, and the node rightly called that damage. The test now copies again if a write has come between. It did not fail again in 240 runs, with the change or without.
+  By reading, the copy had the count of a write without its record, which no crash leaves, and the node rightly called that damage. The test now copies again if a write has come between. It did not fail again in 240 runs, with the change or without.

@@ -19,6 +19,7 @@ func renderHTML(d *document.Document) []byte {
 	body, notes := document.SplitNotes(d.Tree)
 	w := newHTMLWriter(notes)
 	w.images, w.newline, w.tag = d.Images, "\n", d.Tag
+	w.out = make(page, 0, roomFor(d.Images))
 	w.out.WriteString("<!doctype html>\n<meta charset=\"utf-8\">\n")
 	if !isEmpty(d.Tree) {
 		w.children(body)
@@ -30,11 +31,26 @@ func renderHTML(d *document.Document) []byte {
 		}
 		w.out.WriteString("</ol>\n</section>\n")
 	}
-	return appendVersionComment([]byte(w.out.String()), d.Version)
+	return appendVersionComment(w.out, d.Version)
+}
+
+// A page is written once and handed on. With its images it can take a third of a conversion's memory, so a copy may not fit.
+type page []byte
+
+func (p *page) WriteString(s string) { *p = append(*p, s...) }
+func (p page) String() string        { return string(p) }
+
+// roomFor returns the bytes that some images take in a page, and some for the text around them.
+func roomFor(images map[string][]byte) int {
+	size := 0
+	for _, data := range images {
+		size += base64.StdEncoding.EncodedLen(len(data))
+	}
+	return size + size/64
 }
 
 type htmlWriter struct {
-	out      strings.Builder
+	out      page
 	newline  string            // after each block, or "" to write one line
 	numbers  map[string]int    // of the footnotes, by id
 	images   map[string][]byte // to embed

@@ -18,3 +18,6 @@ The bound on an export's images follows from that share. A child that the kernel
 children every 5 ms, and fail if the sum passes 2 GB.
 
 **Attacked.** With one subject's slow conversion, which made another's import fail (BC3, fixed).
+
+**Later,** that test failed in one full run of five: an export as HTML passed its child's 953 MiB, and got 409. The page grew by copies, and was then copied once or twice more, so it fitted only if the collector kept up.
+It is now given its room at the start, and handed on as it is.
