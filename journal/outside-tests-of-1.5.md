@@ -106,3 +106,6 @@ Each was seen once or twice, or comes from reading.
 - Nothing was run on separate machines, and nothing was timed on a quiet one.
 - A later full run failed `TestLoneNode`, which copies a running node's files 1.5 s after its last write, to stand for a crash. An idle node writes again at 1.2, 1.3, 1.4 and 1.5 s.
   By reading, the copy had the count of a write without its record, which no crash leaves, and the node rightly called that damage. The test now copies again if a write has come between. It did not fail again in 240 runs, with the change or without.
+- The next full run failed an export with many images, [which is mended](bugs/JB3-export-with-images-kills-a-small-server.md). The last failed "a token expires offline…" in `web/test/sign-in.test.ts`: the page stayed offline.
+  That is not traced. It had passed in four full runs, and then passed 24 of 24 alone. The new fence for tabs, and a renewal that the reload cuts short, are the places to look.
+- The second reader of the last changes asks for two more checks: that another name is listed more than a suggestion's handle, and that `TestLoneNode` finds some counts.
